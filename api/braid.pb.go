@@ -2072,10 +2072,12 @@ func (x *LinkTraffic) GetBytes() int64 {
 
 // A LastLoad is when a site last added to a table, as the job sees that table.
 type LastLoad struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// As in TableSite.
+	Watermark     *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2127,6 +2129,13 @@ func (x *LastLoad) GetSite() string {
 func (x *LastLoad) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *LastLoad) GetWatermark() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Watermark
 	}
 	return nil
 }
@@ -4693,6 +4702,8 @@ type Table struct {
 	RetentionBy []string `protobuf:"bytes,42,rep,name=retention_by,json=retentionBy,proto3" json:"retention_by,omitempty"`
 	// The partition column that was declared to have the nights' date.
 	Date string `protobuf:"bytes,43,opt,name=date,proto3" json:"date,omitempty"`
+	// Unset unless one has been declared.
+	Watermark *Watermark `protobuf:"bytes,44,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Unset if its values may go anywhere.
 	Residency     *Residency `protobuf:"bytes,230,opt,name=residency,proto3" json:"residency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4806,6 +4817,13 @@ func (x *Table) GetDate() string {
 	return ""
 }
 
+func (x *Table) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
 func (x *Table) GetResidency() *Residency {
 	if x != nil {
 		return x.Residency
@@ -4829,7 +4847,9 @@ type TableSite struct {
 	LastLoad        *timestamppb.Timestamp `protobuf:"bytes,291,opt,name=last_load,json=lastLoad,proto3" json:"last_load,omitempty"`
 	// Set if a job that read the whole table would wait for this site, such as "site c has not loaded day=2027-01-05 of table scans".
 	// Only a request with late_sites gives it.
-	Late          string `protobuf:"bytes,292,opt,name=late,proto3" json:"late,omitempty"`
+	Late string `protobuf:"bytes,292,opt,name=late,proto3" json:"late,omitempty"`
+	// It has delivered every row whose time is before this. Unset if nothing shows that.
+	Watermark     *timestamppb.Timestamp `protobuf:"bytes,293,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4932,6 +4952,13 @@ func (x *TableSite) GetLate() string {
 		return x.Late
 	}
 	return ""
+}
+
+func (x *TableSite) GetWatermark() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
 }
 
 type AttachRequest struct {
@@ -5347,7 +5374,8 @@ type DeclareRequest struct {
 	// Sites do not load the table date by date, so one that lacks a date is not late.
 	Irregular bool `protobuf:"varint,4,opt,name=irregular,proto3" json:"irregular,omitempty"`
 	// In a table with two dates, the partition column whose date comes with the nights.
-	Date          string `protobuf:"bytes,5,opt,name=date,proto3" json:"date,omitempty"`
+	Date          string     `protobuf:"bytes,5,opt,name=date,proto3" json:"date,omitempty"`
+	Watermark     *Watermark `protobuf:"bytes,6,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5417,6 +5445,68 @@ func (x *DeclareRequest) GetDate() string {
 	return ""
 }
 
+func (x *DeclareRequest) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
+// A Watermark says how to tell up to which time each site has delivered a table's rows.
+type Watermark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It holds each row's time.
+	Column string `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	// How far rows may come out of order. If it is unset, rows do not move the watermark, and sites must state it.
+	Lateness      *durationpb.Duration `protobuf:"bytes,2,opt,name=lateness,proto3" json:"lateness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermark) Reset() {
+	*x = Watermark{}
+	mi := &file_braid_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermark) ProtoMessage() {}
+
+func (x *Watermark) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *Watermark) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
+func (x *Watermark) GetLateness() *durationpb.Duration {
+	if x != nil {
+		return x.Lateness
+	}
+	return nil
+}
+
 // A Residency says at which sites the values of a table's columns must stay.
 type Residency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5429,7 +5519,7 @@ type Residency struct {
 
 func (x *Residency) Reset() {
 	*x = Residency{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5441,7 +5531,7 @@ func (x *Residency) String() string {
 func (*Residency) ProtoMessage() {}
 
 func (x *Residency) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5454,7 +5544,7 @@ func (x *Residency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residency.ProtoReflect.Descriptor instead.
 func (*Residency) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Residency) GetSites() []string {
@@ -5482,7 +5572,7 @@ type CopyByRequest struct {
 
 func (x *CopyByRequest) Reset() {
 	*x = CopyByRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5584,7 @@ func (x *CopyByRequest) String() string {
 func (*CopyByRequest) ProtoMessage() {}
 
 func (x *CopyByRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5597,7 @@ func (x *CopyByRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyByRequest.ProtoReflect.Descriptor instead.
 func (*CopyByRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CopyByRequest) GetTable() string {
@@ -5537,7 +5627,7 @@ type RestrictRequest struct {
 
 func (x *RestrictRequest) Reset() {
 	*x = RestrictRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5639,7 @@ func (x *RestrictRequest) String() string {
 func (*RestrictRequest) ProtoMessage() {}
 
 func (x *RestrictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5652,7 @@ func (x *RestrictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictRequest.ProtoReflect.Descriptor instead.
 func (*RestrictRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RestrictRequest) GetTable() string {
@@ -5598,7 +5688,7 @@ type RestrictResponse struct {
 
 func (x *RestrictResponse) Reset() {
 	*x = RestrictResponse{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5700,7 @@ func (x *RestrictResponse) String() string {
 func (*RestrictResponse) ProtoMessage() {}
 
 func (x *RestrictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5713,7 @@ func (x *RestrictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestrictResponse.ProtoReflect.Descriptor instead.
 func (*RestrictResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RestrictResponse) GetResidency() *Residency {
@@ -5650,7 +5740,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5662,7 +5752,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5675,7 +5765,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReleaseRequest) GetOutput() string {
@@ -5698,7 +5788,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +5800,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +5813,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RetainRequest) GetTable() string {
@@ -5756,13 +5846,15 @@ type SealRequest struct {
 	Partition string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	// Seal it even if a load into it has failed.
 	DespiteFailure bool `protobuf:"varint,4,opt,name=despite_failure,json=despiteFailure,proto3" json:"despite_failure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of a partition: the site has delivered every row whose time is before this. Such rows may still be loaded.
+	Through       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5774,7 +5866,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5787,7 +5879,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -5818,6 +5910,13 @@ func (x *SealRequest) GetDespiteFailure() bool {
 	return false
 }
 
+func (x *SealRequest) GetThrough() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
 type DropRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Subject:
@@ -5844,7 +5943,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5856,7 +5955,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5869,7 +5968,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -5972,7 +6071,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5984,7 +6083,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5997,7 +6096,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -6047,7 +6146,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6059,7 +6158,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6072,7 +6171,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -6115,7 +6214,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6127,7 +6226,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6140,7 +6239,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *TableLoad) GetId() string {
@@ -6249,7 +6348,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6261,7 +6360,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6274,7 +6373,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -6317,7 +6416,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6329,7 +6428,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6342,7 +6441,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -6375,7 +6474,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6387,7 +6486,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6400,7 +6499,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Source) GetId() []byte {
@@ -6464,7 +6563,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6476,7 +6575,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6489,7 +6588,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -6599,7 +6698,7 @@ type AnnounceLoadRequest struct {
 
 func (x *AnnounceLoadRequest) Reset() {
 	*x = AnnounceLoadRequest{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6710,7 @@ func (x *AnnounceLoadRequest) String() string {
 func (*AnnounceLoadRequest) ProtoMessage() {}
 
 func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6723,7 @@ func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceLoadRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AnnounceLoadRequest) GetTable() string {
@@ -6689,7 +6788,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6701,7 +6800,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6714,7 +6813,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *LoadCommand) GetId() string {
@@ -6767,7 +6866,7 @@ type FoundPartition struct {
 
 func (x *FoundPartition) Reset() {
 	*x = FoundPartition{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +6878,7 @@ func (x *FoundPartition) String() string {
 func (*FoundPartition) ProtoMessage() {}
 
 func (x *FoundPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +6891,7 @@ func (x *FoundPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPartition.ProtoReflect.Descriptor instead.
 func (*FoundPartition) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *FoundPartition) GetName() string {
@@ -6837,7 +6936,7 @@ type FoundFile struct {
 
 func (x *FoundFile) Reset() {
 	*x = FoundFile{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6849,7 +6948,7 @@ func (x *FoundFile) String() string {
 func (*FoundFile) ProtoMessage() {}
 
 func (x *FoundFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6862,7 +6961,7 @@ func (x *FoundFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundFile.ProtoReflect.Descriptor instead.
 func (*FoundFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *FoundFile) GetPath() uint64 {
@@ -6908,7 +7007,7 @@ type UnsearchedPath struct {
 
 func (x *UnsearchedPath) Reset() {
 	*x = UnsearchedPath{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6920,7 +7019,7 @@ func (x *UnsearchedPath) String() string {
 func (*UnsearchedPath) ProtoMessage() {}
 
 func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6933,7 +7032,7 @@ func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsearchedPath.ProtoReflect.Descriptor instead.
 func (*UnsearchedPath) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *UnsearchedPath) GetWithin() []uint64 {
@@ -6971,7 +7070,7 @@ type ForgoRequest struct {
 
 func (x *ForgoRequest) Reset() {
 	*x = ForgoRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6983,7 +7082,7 @@ func (x *ForgoRequest) String() string {
 func (*ForgoRequest) ProtoMessage() {}
 
 func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6996,7 +7095,7 @@ func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
 func (*ForgoRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ForgoRequest) GetTable() string {
@@ -7059,7 +7158,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7071,7 +7170,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7084,7 +7183,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -7223,7 +7322,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7235,7 +7334,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7248,7 +7347,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -7402,7 +7501,7 @@ type Lookalike struct {
 
 func (x *Lookalike) Reset() {
 	*x = Lookalike{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7414,7 +7513,7 @@ func (x *Lookalike) String() string {
 func (*Lookalike) ProtoMessage() {}
 
 func (x *Lookalike) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7427,7 +7526,7 @@ func (x *Lookalike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
 func (*Lookalike) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Lookalike) GetId() []byte {
@@ -7491,7 +7590,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7503,7 +7602,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7516,7 +7615,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Load) GetId() string {
@@ -7582,7 +7681,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7594,7 +7693,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7607,7 +7706,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -7650,7 +7749,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7662,7 +7761,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7675,7 +7774,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -7705,7 +7804,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7717,7 +7816,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7730,7 +7829,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -7772,7 +7871,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7784,7 +7883,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7797,7 +7896,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -7853,7 +7952,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7865,7 +7964,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7878,7 +7977,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -7908,7 +8007,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7920,7 +8019,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7933,7 +8032,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -7967,7 +8066,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7979,7 +8078,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7992,7 +8091,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -8011,7 +8110,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8023,7 +8122,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8036,7 +8135,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -8059,7 +8158,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8071,7 +8170,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8084,7 +8183,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -8125,7 +8224,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8137,7 +8236,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8150,7 +8249,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -8204,7 +8303,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8216,7 +8315,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8229,7 +8328,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{97}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -8284,7 +8383,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8296,7 +8395,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8309,7 +8408,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{98}
+	return file_braid_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -8362,7 +8461,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8374,7 +8473,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8387,7 +8486,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{99}
+	return file_braid_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -8432,7 +8531,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8444,7 +8543,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8457,7 +8556,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{100}
+	return file_braid_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -8497,7 +8596,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8509,7 +8608,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8522,7 +8621,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{101}
+	return file_braid_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Split) GetFile() *File {
@@ -8585,7 +8684,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[102]
+	mi := &file_braid_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8597,7 +8696,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[102]
+	mi := &file_braid_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8610,7 +8709,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{102}
+	return file_braid_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -8684,7 +8783,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[103]
+	mi := &file_braid_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8696,7 +8795,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[103]
+	mi := &file_braid_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8709,7 +8808,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{103}
+	return file_braid_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *User) GetName() string {
@@ -8753,7 +8852,7 @@ type GrantsRequest struct {
 
 func (x *GrantsRequest) Reset() {
 	*x = GrantsRequest{}
-	mi := &file_braid_proto_msgTypes[104]
+	mi := &file_braid_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8765,7 +8864,7 @@ func (x *GrantsRequest) String() string {
 func (*GrantsRequest) ProtoMessage() {}
 
 func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[104]
+	mi := &file_braid_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8778,7 +8877,7 @@ func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantsRequest.ProtoReflect.Descriptor instead.
 func (*GrantsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{104}
+	return file_braid_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *GrantsRequest) GetTable() string {
@@ -8812,7 +8911,7 @@ type GrantsResponse struct {
 
 func (x *GrantsResponse) Reset() {
 	*x = GrantsResponse{}
-	mi := &file_braid_proto_msgTypes[105]
+	mi := &file_braid_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8824,7 +8923,7 @@ func (x *GrantsResponse) String() string {
 func (*GrantsResponse) ProtoMessage() {}
 
 func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[105]
+	mi := &file_braid_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8837,7 +8936,7 @@ func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantsResponse.ProtoReflect.Descriptor instead.
 func (*GrantsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{105}
+	return file_braid_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *GrantsResponse) GetGrants() []*Grant {
@@ -8862,7 +8961,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_braid_proto_msgTypes[106]
+	mi := &file_braid_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8874,7 +8973,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[106]
+	mi := &file_braid_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8887,7 +8986,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{106}
+	return file_braid_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Grant) GetTable() string {
@@ -8922,7 +9021,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[107]
+	mi := &file_braid_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8934,7 +9033,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[107]
+	mi := &file_braid_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8947,7 +9046,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{107}
+	return file_braid_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -8974,7 +9073,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[108]
+	mi := &file_braid_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8986,7 +9085,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[108]
+	mi := &file_braid_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8999,7 +9098,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{108}
+	return file_braid_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -9024,7 +9123,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[109]
+	mi := &file_braid_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9036,7 +9135,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[109]
+	mi := &file_braid_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9049,7 +9148,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{109}
+	return file_braid_proto_rawDescGZIP(), []int{110}
 }
 
 type UsersResponse struct {
@@ -9061,7 +9160,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[110]
+	mi := &file_braid_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9073,7 +9172,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[110]
+	mi := &file_braid_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9086,7 +9185,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{110}
+	return file_braid_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -9107,7 +9206,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[111]
+	mi := &file_braid_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9119,7 +9218,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[111]
+	mi := &file_braid_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9132,7 +9231,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{111}
+	return file_braid_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -9158,7 +9257,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[112]
+	mi := &file_braid_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9170,7 +9269,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[112]
+	mi := &file_braid_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9183,7 +9282,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{112}
+	return file_braid_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -9216,7 +9315,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[113]
+	mi := &file_braid_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9228,7 +9327,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[113]
+	mi := &file_braid_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9241,7 +9340,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{113}
+	return file_braid_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *Node) GetName() string {
@@ -9315,7 +9414,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[114]
+	mi := &file_braid_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9327,7 +9426,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[114]
+	mi := &file_braid_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9340,7 +9439,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{114}
+	return file_braid_proto_rawDescGZIP(), []int{115}
 }
 
 type NodesResponse struct {
@@ -9356,7 +9455,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[115]
+	mi := &file_braid_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9368,7 +9467,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[115]
+	mi := &file_braid_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9381,7 +9480,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{115}
+	return file_braid_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -9413,7 +9512,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[116]
+	mi := &file_braid_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9425,7 +9524,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[116]
+	mi := &file_braid_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9438,7 +9537,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{116}
+	return file_braid_proto_rawDescGZIP(), []int{117}
 }
 
 type DoctorResponse struct {
@@ -9451,7 +9550,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[117]
+	mi := &file_braid_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9463,7 +9562,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[117]
+	mi := &file_braid_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9476,7 +9575,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{117}
+	return file_braid_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -9501,7 +9600,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[118]
+	mi := &file_braid_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9513,7 +9612,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[118]
+	mi := &file_braid_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9526,7 +9625,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{118}
+	return file_braid_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *Finding) GetCheck() string {
@@ -9568,7 +9667,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[119]
+	mi := &file_braid_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9580,7 +9679,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[119]
+	mi := &file_braid_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9593,7 +9692,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{119}
+	return file_braid_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -9622,7 +9721,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[120]
+	mi := &file_braid_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9634,7 +9733,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[120]
+	mi := &file_braid_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9647,7 +9746,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{120}
+	return file_braid_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *Invitation) GetToken() string {
@@ -9687,7 +9786,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[121]
+	mi := &file_braid_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9699,7 +9798,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[121]
+	mi := &file_braid_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9712,7 +9811,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{121}
+	return file_braid_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -9753,7 +9852,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[122]
+	mi := &file_braid_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9765,7 +9864,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[122]
+	mi := &file_braid_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9778,7 +9877,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{122}
+	return file_braid_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -9797,7 +9896,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[123]
+	mi := &file_braid_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9809,7 +9908,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[123]
+	mi := &file_braid_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9822,7 +9921,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{123}
+	return file_braid_proto_rawDescGZIP(), []int{124}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -9844,7 +9943,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[124]
+	mi := &file_braid_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9856,7 +9955,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[124]
+	mi := &file_braid_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9869,7 +9968,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{124}
+	return file_braid_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -9926,7 +10025,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[125]
+	mi := &file_braid_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9938,7 +10037,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[125]
+	mi := &file_braid_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9951,7 +10050,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{125}
+	return file_braid_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -10074,7 +10173,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[126]
+	mi := &file_braid_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10086,7 +10185,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[126]
+	mi := &file_braid_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10099,7 +10198,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{126}
+	return file_braid_proto_rawDescGZIP(), []int{127}
 }
 
 type BackupSavedRequest struct {
@@ -10111,7 +10210,7 @@ type BackupSavedRequest struct {
 
 func (x *BackupSavedRequest) Reset() {
 	*x = BackupSavedRequest{}
-	mi := &file_braid_proto_msgTypes[127]
+	mi := &file_braid_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10123,7 +10222,7 @@ func (x *BackupSavedRequest) String() string {
 func (*BackupSavedRequest) ProtoMessage() {}
 
 func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[127]
+	mi := &file_braid_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10136,7 +10235,7 @@ func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSavedRequest.ProtoReflect.Descriptor instead.
 func (*BackupSavedRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{127}
+	return file_braid_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *BackupSavedRequest) GetId() string {
@@ -10328,11 +10427,12 @@ const file_braid_proto_rawDesc = "" +
 	"\vLinkTraffic\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"d\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x9e\x01\n" +
 	"\bLastLoad\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xbc\x02\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x128\n" +
+	"\twatermark\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\twatermark\"\xbc\x02\n" +
 	"\vStageStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12,\n" +
@@ -10545,7 +10645,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"late_sites\x18\xa2\x02 \x01(\bR\tlateSites\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xa0\x03\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xd3\x03\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
@@ -10557,8 +10657,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x0eretention_days\x18( \x01(\x05R\rretentionDays\x12\"\n" +
 	"\rexpired_up_to\x18) \x01(\tR\vexpiredUpTo\x12!\n" +
 	"\fretention_by\x18* \x03(\tR\vretentionBy\x12\x12\n" +
-	"\x04date\x18+ \x01(\tR\x04date\x122\n" +
-	"\tresidency\x18\xe6\x01 \x01(\v2\x13.braid.v1.ResidencyR\tresidency\"\xa1\x03\n" +
+	"\x04date\x18+ \x01(\tR\x04date\x121\n" +
+	"\twatermark\x18, \x01(\v2\x13.braid.v1.WatermarkR\twatermark\x122\n" +
+	"\tresidency\x18\xe6\x01 \x01(\v2\x13.braid.v1.ResidencyR\tresidency\"\xdc\x03\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -10572,7 +10673,8 @@ const file_braid_proto_rawDesc = "" +
 	" \x03(\v2$.braid.v1.TableSite.EmptiedRowsEntryR\vemptiedRows\x12*\n" +
 	"\x10newest_partition\x18\xa2\x02 \x01(\tR\x0fnewestPartition\x128\n" +
 	"\tlast_load\x18\xa3\x02 \x01(\v2\x1a.google.protobuf.TimestampR\blastLoad\x12\x13\n" +
-	"\x04late\x18\xa4\x02 \x01(\tR\x04late\x1a>\n" +
+	"\x04late\x18\xa4\x02 \x01(\tR\x04late\x129\n" +
+	"\twatermark\x18\xa5\x02 \x01(\v2\x1a.google.protobuf.TimestampR\twatermark\x1a>\n" +
 	"\x10EmptiedRowsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x89\x03\n" +
@@ -10618,13 +10720,17 @@ const file_braid_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x03R\aversion\"\x87\x01\n" +
+	"\aversion\x18\x03 \x01(\x03R\aversion\"\xba\x01\n" +
 	"\x0eDeclareRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x17\n" +
 	"\aseal_by\x18\x03 \x03(\tR\x06sealBy\x12\x1c\n" +
 	"\tirregular\x18\x04 \x01(\bR\tirregular\x12\x12\n" +
-	"\x04date\x18\x05 \x01(\tR\x04date\";\n" +
+	"\x04date\x18\x05 \x01(\tR\x04date\x121\n" +
+	"\twatermark\x18\x06 \x01(\v2\x13.braid.v1.WatermarkR\twatermark\"Z\n" +
+	"\tWatermark\x12\x16\n" +
+	"\x06column\x18\x01 \x01(\tR\x06column\x125\n" +
+	"\blateness\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\blateness\";\n" +
 	"\tResidency\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\tR\x05sites\x12\x18\n" +
 	"\acolumns\x18\x02 \x03(\tR\acolumns\"9\n" +
@@ -10643,12 +10749,13 @@ const file_braid_proto_rawDesc = "" +
 	"\rRetainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\x05R\x04days\x12\x19\n" +
-	"\bdrop_now\x18\x03 \x01(\bR\adropNow\"~\n" +
+	"\bdrop_now\x18\x03 \x01(\bR\adropNow\"\xb4\x01\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12'\n" +
-	"\x0fdespite_failure\x18\x04 \x01(\bR\x0edespiteFailure\"\xdb\x01\n" +
+	"\x0fdespite_failure\x18\x04 \x01(\bR\x0edespiteFailure\x124\n" +
+	"\athrough\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\athrough\"\xdb\x01\n" +
 	"\vDropRequest\x12\x18\n" +
 	"\x06output\x18\x01 \x01(\tH\x00R\x06output\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\tH\x00R\x05table\x12\x1c\n" +
@@ -11091,7 +11198,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 133)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 134)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(LoadStage)(0),                // 1: braid.v1.LoadStage
@@ -11158,331 +11265,338 @@ var file_braid_proto_goTypes = []any{
 	(*AttachResponse)(nil),        // 62: braid.v1.AttachResponse
 	(*DetachRequest)(nil),         // 63: braid.v1.DetachRequest
 	(*DeclareRequest)(nil),        // 64: braid.v1.DeclareRequest
-	(*Residency)(nil),             // 65: braid.v1.Residency
-	(*CopyByRequest)(nil),         // 66: braid.v1.CopyByRequest
-	(*RestrictRequest)(nil),       // 67: braid.v1.RestrictRequest
-	(*RestrictResponse)(nil),      // 68: braid.v1.RestrictResponse
-	(*ReleaseRequest)(nil),        // 69: braid.v1.ReleaseRequest
-	(*RetainRequest)(nil),         // 70: braid.v1.RetainRequest
-	(*SealRequest)(nil),           // 71: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 72: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 73: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 74: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 75: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 76: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 77: braid.v1.RevertResponse
-	(*Source)(nil),                // 78: braid.v1.Source
-	(*Fingerprint)(nil),           // 79: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),   // 80: braid.v1.AnnounceLoadRequest
-	(*LoadCommand)(nil),           // 81: braid.v1.LoadCommand
-	(*FoundPartition)(nil),        // 82: braid.v1.FoundPartition
-	(*FoundFile)(nil),             // 83: braid.v1.FoundFile
-	(*UnsearchedPath)(nil),        // 84: braid.v1.UnsearchedPath
-	(*ForgoRequest)(nil),          // 85: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),      // 86: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 87: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),             // 88: braid.v1.Lookalike
-	(*Load)(nil),                  // 89: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 90: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 91: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 92: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 93: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 94: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 95: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 96: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 97: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 98: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 99: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 100: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 101: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 102: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 103: braid.v1.FileDescription
-	(*Split)(nil),                 // 104: braid.v1.Split
-	(*ColumnStats)(nil),           // 105: braid.v1.ColumnStats
-	(*User)(nil),                  // 106: braid.v1.User
-	(*GrantsRequest)(nil),         // 107: braid.v1.GrantsRequest
-	(*GrantsResponse)(nil),        // 108: braid.v1.GrantsResponse
-	(*Grant)(nil),                 // 109: braid.v1.Grant
-	(*CapPriorityRequest)(nil),    // 110: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 111: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 112: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 113: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 114: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 115: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 116: braid.v1.Node
-	(*NodesRequest)(nil),          // 117: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 118: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 119: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 120: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 121: braid.v1.Finding
-	(*InviteRequest)(nil),         // 122: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 123: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 124: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 125: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 126: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 127: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 128: braid.v1.Policy
-	(*BackupRequest)(nil),         // 129: braid.v1.BackupRequest
-	(*BackupSavedRequest)(nil),    // 130: braid.v1.BackupSavedRequest
-	nil,                           // 131: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 132: braid.v1.Program.FilesEntry
-	nil,                           // 133: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 134: braid.v1.AttachRequest.TypesEntry
-	nil,                           // 135: braid.v1.Policy.EgressPricesEntry
-	(*timestamppb.Timestamp)(nil), // 136: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 137: google.protobuf.Duration
+	(*Watermark)(nil),             // 65: braid.v1.Watermark
+	(*Residency)(nil),             // 66: braid.v1.Residency
+	(*CopyByRequest)(nil),         // 67: braid.v1.CopyByRequest
+	(*RestrictRequest)(nil),       // 68: braid.v1.RestrictRequest
+	(*RestrictResponse)(nil),      // 69: braid.v1.RestrictResponse
+	(*ReleaseRequest)(nil),        // 70: braid.v1.ReleaseRequest
+	(*RetainRequest)(nil),         // 71: braid.v1.RetainRequest
+	(*SealRequest)(nil),           // 72: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 73: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 74: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 75: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 76: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 77: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 78: braid.v1.RevertResponse
+	(*Source)(nil),                // 79: braid.v1.Source
+	(*Fingerprint)(nil),           // 80: braid.v1.Fingerprint
+	(*AnnounceLoadRequest)(nil),   // 81: braid.v1.AnnounceLoadRequest
+	(*LoadCommand)(nil),           // 82: braid.v1.LoadCommand
+	(*FoundPartition)(nil),        // 83: braid.v1.FoundPartition
+	(*FoundFile)(nil),             // 84: braid.v1.FoundFile
+	(*UnsearchedPath)(nil),        // 85: braid.v1.UnsearchedPath
+	(*ForgoRequest)(nil),          // 86: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),      // 87: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 88: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),             // 89: braid.v1.Lookalike
+	(*Load)(nil),                  // 90: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 91: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 92: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 93: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 94: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 95: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 96: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 97: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 98: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 99: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 100: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 101: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 102: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 103: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 104: braid.v1.FileDescription
+	(*Split)(nil),                 // 105: braid.v1.Split
+	(*ColumnStats)(nil),           // 106: braid.v1.ColumnStats
+	(*User)(nil),                  // 107: braid.v1.User
+	(*GrantsRequest)(nil),         // 108: braid.v1.GrantsRequest
+	(*GrantsResponse)(nil),        // 109: braid.v1.GrantsResponse
+	(*Grant)(nil),                 // 110: braid.v1.Grant
+	(*CapPriorityRequest)(nil),    // 111: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 112: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 113: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 114: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 115: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 116: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 117: braid.v1.Node
+	(*NodesRequest)(nil),          // 118: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 119: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 120: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 121: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 122: braid.v1.Finding
+	(*InviteRequest)(nil),         // 123: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 124: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 125: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 126: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 127: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 128: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 129: braid.v1.Policy
+	(*BackupRequest)(nil),         // 130: braid.v1.BackupRequest
+	(*BackupSavedRequest)(nil),    // 131: braid.v1.BackupSavedRequest
+	nil,                           // 132: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 133: braid.v1.Program.FilesEntry
+	nil,                           // 134: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 135: braid.v1.AttachRequest.TypesEntry
+	nil,                           // 136: braid.v1.Policy.EgressPricesEntry
+	(*timestamppb.Timestamp)(nil), // 137: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 138: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	136, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	136, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	136, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	137, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	137, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	137, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	137, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	131, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	138, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	132, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	9,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	8,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
 	7,   // 9: braid.v1.SubmitRequest.deferral:type_name -> braid.v1.Deferral
-	137, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	132, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	137, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	138, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	133, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	138, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	0,   // 13: braid.v1.JobsRequest.state:type_name -> braid.v1.State
 	4,   // 14: braid.v1.Change.job:type_name -> braid.v1.Job
 	4,   // 15: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	137, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	138, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	24,  // 17: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	137, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	138, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	23,  // 19: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
 	22,  // 20: braid.v1.JobStatus.links:type_name -> braid.v1.LinkTraffic
 	16,  // 21: braid.v1.JobStatus.waits:type_name -> braid.v1.Wait
-	137, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
+	138, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
 	17,  // 23: braid.v1.JobStatus.stage_times:type_name -> braid.v1.StageTimes
-	136, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
-	136, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
-	137, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
-	136, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
-	136, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
-	136, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
-	136, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
+	137, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
+	137, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
+	138, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
+	137, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
+	137, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
+	137, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
+	137, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
 	21,  // 31: braid.v1.ForecastResponse.chain:type_name -> braid.v1.ForecastJob
 	21,  // 32: braid.v1.ForecastResponse.held:type_name -> braid.v1.ForecastJob
-	136, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
-	136, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
-	30,  // 35: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	31,  // 36: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	26,  // 37: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	25,  // 38: braid.v1.StageStatus.reuse:type_name -> braid.v1.Reuse
-	27,  // 39: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	28,  // 40: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	29,  // 41: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	32,  // 42: braid.v1.Group.moves:type_name -> braid.v1.Move
-	137, // 43: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	38,  // 44: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	40,  // 45: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	15,  // 46: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	37,  // 47: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	137, // 48: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	39,  // 49: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	25,  // 50: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
-	4,   // 51: braid.v1.Output.job:type_name -> braid.v1.Job
-	40,  // 52: braid.v1.Output.columns:type_name -> braid.v1.Column
-	44,  // 53: braid.v1.Output.parts:type_name -> braid.v1.Part
-	43,  // 54: braid.v1.Part.file:type_name -> braid.v1.File
-	45,  // 55: braid.v1.Part.segment:type_name -> braid.v1.Segment
-	42,  // 56: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
-	49,  // 57: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
-	8,   // 58: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
-	136, // 59: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
-	49,  // 60: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
-	45,  // 61: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
-	44,  // 62: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
-	137, // 63: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
-	55,  // 64: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
-	2,   // 65: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
-	40,  // 66: braid.v1.Relation.columns:type_name -> braid.v1.Column
-	58,  // 67: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	40,  // 68: braid.v1.Table.columns:type_name -> braid.v1.Column
-	59,  // 69: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	65,  // 70: braid.v1.Table.residency:type_name -> braid.v1.Residency
-	133, // 71: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	136, // 72: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
-	134, // 73: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	61,  // 74: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	65,  // 75: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
-	65,  // 76: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
-	75,  // 77: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	4,   // 78: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	136, // 79: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	136, // 80: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	4,   // 81: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	79,  // 82: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	81,  // 83: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
-	1,   // 84: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
-	82,  // 85: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	136, // 86: braid.v1.LoadCommand.started:type_name -> google.protobuf.Timestamp
-	83,  // 87: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
-	84,  // 88: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
-	78,  // 89: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	81,  // 90: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	89,  // 91: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	78,  // 92: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	40,  // 93: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	78,  // 94: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	88,  // 95: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	136, // 96: braid.v1.Load.started:type_name -> google.protobuf.Timestamp
-	89,  // 97: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	43,  // 98: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	89,  // 99: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	40,  // 100: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	104, // 101: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	89,  // 102: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	40,  // 103: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	43,  // 104: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	104, // 105: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	89,  // 106: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	89,  // 107: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	43,  // 108: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	99,  // 109: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	61,  // 110: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	101, // 111: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	89,  // 112: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	40,  // 113: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	103, // 114: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	104, // 115: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	79,  // 116: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	43,  // 117: braid.v1.Split.file:type_name -> braid.v1.File
-	105, // 118: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	109, // 119: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
-	106, // 120: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	106, // 121: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	116, // 122: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	121, // 123: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	137, // 124: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	136, // 125: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	137, // 126: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	137, // 127: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	137, // 128: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	137, // 129: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	137, // 130: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	137, // 131: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	137, // 132: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	137, // 133: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	137, // 134: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
-	8,   // 135: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	135, // 136: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
-	6,   // 137: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	11,  // 138: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	10,  // 139: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	10,  // 140: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	12,  // 141: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18,  // 142: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
-	19,  // 143: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
-	33,  // 144: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	34,  // 145: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	13,  // 146: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	13,  // 147: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	41,  // 148: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	46,  // 149: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	47,  // 150: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
-	50,  // 151: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
-	56,  // 152: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	53,  // 153: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	107, // 154: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
-	64,  // 155: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	67,  // 156: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	66,  // 157: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
-	69,  // 158: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	70,  // 159: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	71,  // 160: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	72,  // 161: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	73,  // 162: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	76,  // 163: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 164: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 165: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	80,  // 166: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	85,  // 167: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	86,  // 168: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	90,  // 169: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	95,  // 170: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	97,  // 171: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	100, // 172: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	92,  // 173: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	93,  // 174: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	89,  // 175: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	94,  // 176: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	128, // 177: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	129, // 178: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	130, // 179: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
-	112, // 180: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	114, // 181: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	115, // 182: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	110, // 183: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	111, // 184: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	117, // 185: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	119, // 186: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	122, // 187: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	124, // 188: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	127, // 189: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	126, // 190: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 191: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 192: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 193: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 194: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 195: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 196: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 197: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 198: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 199: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 200: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 201: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 202: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 203: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 204: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 205: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 206: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 207: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	108, // 208: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 209: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	68,  // 210: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 211: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
-	3,   // 212: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 213: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 214: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 215: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	74,  // 216: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	77,  // 217: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 218: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 219: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	89,  // 220: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 221: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	87,  // 222: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	91,  // 223: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	96,  // 224: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	98,  // 225: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	102, // 226: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 227: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 228: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 229: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 230: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	128, // 231: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 232: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	3,   // 233: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
-	113, // 234: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 235: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 236: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 237: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 238: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	118, // 239: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	120, // 240: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	123, // 241: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	125, // 242: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 243: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 244: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	191, // [191:245] is the sub-list for method output_type
-	137, // [137:191] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	137, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
+	137, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	137, // 35: braid.v1.LastLoad.watermark:type_name -> google.protobuf.Timestamp
+	30,  // 36: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	31,  // 37: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	26,  // 38: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	25,  // 39: braid.v1.StageStatus.reuse:type_name -> braid.v1.Reuse
+	27,  // 40: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	28,  // 41: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	29,  // 42: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	32,  // 43: braid.v1.Group.moves:type_name -> braid.v1.Move
+	138, // 44: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	38,  // 45: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	40,  // 46: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	15,  // 47: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	37,  // 48: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	138, // 49: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	39,  // 50: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	25,  // 51: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
+	4,   // 52: braid.v1.Output.job:type_name -> braid.v1.Job
+	40,  // 53: braid.v1.Output.columns:type_name -> braid.v1.Column
+	44,  // 54: braid.v1.Output.parts:type_name -> braid.v1.Part
+	43,  // 55: braid.v1.Part.file:type_name -> braid.v1.File
+	45,  // 56: braid.v1.Part.segment:type_name -> braid.v1.Segment
+	42,  // 57: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
+	49,  // 58: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
+	8,   // 59: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
+	137, // 60: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
+	49,  // 61: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
+	45,  // 62: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
+	44,  // 63: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
+	138, // 64: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
+	55,  // 65: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
+	2,   // 66: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
+	40,  // 67: braid.v1.Relation.columns:type_name -> braid.v1.Column
+	58,  // 68: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	40,  // 69: braid.v1.Table.columns:type_name -> braid.v1.Column
+	59,  // 70: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	65,  // 71: braid.v1.Table.watermark:type_name -> braid.v1.Watermark
+	66,  // 72: braid.v1.Table.residency:type_name -> braid.v1.Residency
+	134, // 73: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	137, // 74: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
+	137, // 75: braid.v1.TableSite.watermark:type_name -> google.protobuf.Timestamp
+	135, // 76: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	61,  // 77: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	65,  // 78: braid.v1.DeclareRequest.watermark:type_name -> braid.v1.Watermark
+	138, // 79: braid.v1.Watermark.lateness:type_name -> google.protobuf.Duration
+	66,  // 80: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
+	66,  // 81: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
+	137, // 82: braid.v1.SealRequest.through:type_name -> google.protobuf.Timestamp
+	76,  // 83: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	4,   // 84: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	137, // 85: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	137, // 86: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	4,   // 87: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
+	80,  // 88: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	82,  // 89: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
+	1,   // 90: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
+	83,  // 91: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
+	137, // 92: braid.v1.LoadCommand.started:type_name -> google.protobuf.Timestamp
+	84,  // 93: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
+	85,  // 94: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
+	79,  // 95: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	82,  // 96: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	90,  // 97: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	79,  // 98: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	40,  // 99: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	79,  // 100: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	89,  // 101: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	137, // 102: braid.v1.Load.started:type_name -> google.protobuf.Timestamp
+	90,  // 103: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	43,  // 104: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	90,  // 105: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	40,  // 106: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	105, // 107: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	90,  // 108: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40,  // 109: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43,  // 110: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	105, // 111: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	90,  // 112: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	90,  // 113: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	43,  // 114: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	100, // 115: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	61,  // 116: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	102, // 117: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	90,  // 118: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	40,  // 119: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	104, // 120: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	105, // 121: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	80,  // 122: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	43,  // 123: braid.v1.Split.file:type_name -> braid.v1.File
+	106, // 124: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	110, // 125: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
+	107, // 126: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	107, // 127: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	117, // 128: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	122, // 129: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	138, // 130: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	137, // 131: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	138, // 132: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	138, // 133: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	138, // 134: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	138, // 135: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	138, // 136: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	138, // 137: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	138, // 138: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	138, // 139: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	138, // 140: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	8,   // 141: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	136, // 142: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	6,   // 143: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 144: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 145: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 146: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 147: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 148: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 149: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 150: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 151: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 152: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 153: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 154: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 155: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 156: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 157: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 158: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 159: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	108, // 160: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 161: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	68,  // 162: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	67,  // 163: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
+	70,  // 164: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	71,  // 165: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	72,  // 166: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	73,  // 167: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	74,  // 168: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	77,  // 169: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 170: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 171: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	81,  // 172: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	86,  // 173: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	87,  // 174: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	91,  // 175: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	96,  // 176: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	98,  // 177: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	101, // 178: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	93,  // 179: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	94,  // 180: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	90,  // 181: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	95,  // 182: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	129, // 183: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	130, // 184: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	131, // 185: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	113, // 186: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	115, // 187: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	116, // 188: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	111, // 189: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	112, // 190: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	118, // 191: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	120, // 192: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	123, // 193: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	125, // 194: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	128, // 195: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	127, // 196: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 197: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 198: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 199: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 200: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 201: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 202: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 203: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 204: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 205: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 206: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 207: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 208: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 209: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 210: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 211: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 212: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 213: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	109, // 214: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 215: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	69,  // 216: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 217: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
+	3,   // 218: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 219: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 220: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 221: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	75,  // 222: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	78,  // 223: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 224: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 225: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	90,  // 226: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 227: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	88,  // 228: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	92,  // 229: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	97,  // 230: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	99,  // 231: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	103, // 232: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 233: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 234: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 235: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 236: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	129, // 237: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 238: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 239: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	114, // 240: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 241: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 242: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 243: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 244: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	119, // 245: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	121, // 246: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	124, // 247: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	126, // 248: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 249: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 250: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	197, // [197:251] is the sub-list for method output_type
+	143, // [143:197] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -11501,19 +11615,19 @@ func file_braid_proto_init() {
 	}
 	file_braid_proto_msgTypes[45].OneofWrappers = []any{}
 	file_braid_proto_msgTypes[47].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[69].OneofWrappers = []any{
+	file_braid_proto_msgTypes[70].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[103].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[107].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[104].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[108].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   133,
+			NumMessages:   134,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

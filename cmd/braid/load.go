@@ -45,6 +45,9 @@ where it lies counts only if the same loader loads it, without --append. Each us
 of a machine is a loader. Containers and pools of workers that see the same files
 should share a name, by --loader or $BRAID_LOADER.
 
+--through TIME says, once the files are in, that this site has delivered every row
+from before that time. It needs no files. Jobs that wait for those rows then start.
+
 If the site has lost the splits of an earlier load, loading the same files with
 the same options heals it, from any folder.
 
@@ -68,14 +71,15 @@ two). See docs/files.md.`
 // be deleted, so turn it on only when the files given are the whole of their partitions. See journal/matching-replacements.md.
 func loadVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "load TABLE FILE|FOLDER...",
+		Use:   "load TABLE FILE|FOLDER... [--through TIME] | TABLE --through TIME",
 		Short: "Add files to a table, at this site",
 		Long:  loadHelp,
 		Example: `  braid load scans /var/log/scans/day=2027-01-04
   braid load scans --replace corrected/day=2027-01-04
+  braid load scans /var/log/scans/last-batch --through 2027-01-05T00:00
   braid load depots depots.csv --type zip=VARCHAR`,
-		Args: cobra.MinimumNArgs(2),
 	}
+	through := addThroughFlag(cmd)
 	readTypes, readText := typeFlag(cmd), textFlags(cmd)
 	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once on this machine; it leaves them to the site's nodes only if those offer as many slots")
 	// The comment on loadVerb says why the next four are off.
@@ -98,11 +102,11 @@ func loadVerb() *cobra.Command {
 		if unreadable != nil {
 			return s.refuseGuessedLoad(ctx, spec, args, unreadable)
 		}
-		if misuse := cmp.Or(badValue, badLoader, badTypes, badText, checkLoad(spec)); misuse != nil {
+		if misuse := cmp.Or(badValue, badLoader, badTypes, badText, checkLoad(spec), through.check()); misuse != nil {
 			return s.refuseLoad(ctx, spec, misuse)
 		}
 		spec.Text = text.Options()
-		return s.load(ctx, spec, *workers)
+		return through.after(ctx, s, spec, func() error { return s.load(ctx, spec, *workers) })
 	})
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		if !strings.HasPrefix(flag.Value.Type(), "string") { // any text will do for those

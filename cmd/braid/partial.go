@@ -67,6 +67,9 @@ func lastLoads(status *api.JobStatus) string {
 	var rows [][]string
 	for _, last := range status.Unsealed {
 		rows = append(rows, []string{"", last.Table, last.Site, last.Time.AsTime().Local().Format(time.DateTime)})
+		if last.Watermark != nil {
+			rows[len(rows)-1] = append(rows[len(rows)-1], "watermark "+inUTC(last.Watermark.AsTime()))
+		}
 	}
 	return "not all of its input is sealed, so it may be incomplete; each site's last load was at:\n" + align(rows)
 }

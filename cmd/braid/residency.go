@@ -27,7 +27,7 @@ func addResidencyFlags(cmd *cobra.Command) *residencyFlags {
 	cmd.Flags().StringSliceVar(&f.rule.Columns, "columns", nil, "with --stay-in: the columns whose values must stay; all by default")
 	cmd.Flags().BoolVar(&f.end, "end-stay-in", false, "let the table's values, and all outputs that have them, go anywhere")
 	for _, own := range residencyFlagNames {
-		for _, other := range []string{"sites", "seal-by", "date", "irregular", "end", "end-stay-in"} {
+		for _, other := range []string{"sites", "seal-by", "date", "irregular", "watermark", "end", "end-stay-in"} {
 			if own != other {
 				cmd.MarkFlagsMutuallyExclusive(own, other)
 			}

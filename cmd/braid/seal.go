@@ -21,6 +21,7 @@ seal cannot stop, and jobs go on reading them as they are.
 
 A table that is partitioned by date needs no declaration. Give the date alone,
 without columns such as region. Sealing a day seals all of its hours.
+On a table with a watermark, the seal moves that, and later rows are accepted.
 FIRST..LAST names every day or hour from the one to the other, both included.`,
 		Example: "  braid seal scans day=2027-01-04\n  braid seal scans day=2027-01-04/hour=06..day=2027-01-04/hour=23",
 		Args:    cobra.MinimumNArgs(2),

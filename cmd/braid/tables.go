@@ -111,6 +111,14 @@ func describeTable(table *api.Table) string {
 	if table.Date != "" {
 		text += "\nDeclared date of the nights: " + table.Date
 	}
+	if table.Watermark != nil {
+		text += "\nDeclared watermark: " + describeWatermark(table.Watermark)
+	}
+	for _, site := range table.Sites {
+		if site.Watermark != nil {
+			text += "\nWatermark of " + site.Site + ": " + inUTC(site.Watermark.AsTime())
+		}
+	}
 	if table.Irregular {
 		text += "\nDeclared irregular: no job waits for a site that lacks a date"
 	}

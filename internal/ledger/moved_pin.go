@@ -69,6 +69,7 @@ func (l *Ledger) inputOf(ctx context.Context, j Job, pin tabledb.Pin) (tabledb.T
 		h, err := t.History(tabledb.TableID(pin.Table))
 		movedBy := j.MovedBy[pin.Table]
 		table := h.At(pin.Version)
+		table.Cutoff = pin.Cutoff
 		if need := max(pin.Version, movedBy); err == nil && h.Version < need {
 			err = fmt.Errorf("version %d of table %s: %w", need, pin.Table, core.ErrNotFound)
 		}

@@ -138,6 +138,9 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 		return nil, err
 	}
 	syntax.DropSchemas(tree, names)
+	if err := applyCutoffs(d.ask, tree, tables); err != nil {
+		return nil, err
+	}
 	if err := syntax.NestModifiers(d.ask, tree); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ type Table struct {
 	Sites   []SiteStats
 	// Copied has, by the folded name of each column that the table is copied by, the share of the query's rows that are in the copy.
 	Copied map[string]float64
+	// Cutoff holds wherever the query reads the table. A program reads all of it.
+	Cutoff piece.Cutoff `json:",omitzero"`
 }
 
 // SiteStats sum up a table's splits at one site. They guide choices and need

@@ -55,6 +55,8 @@ type Stats struct {
 	Inexact bool `cbor:"Inexact,omitempty"`
 	// Withheld says that a residency rule keeps Min and Max out of this record, which is Inexact too.
 	Withheld bool `cbor:"230,keyasint,omitempty" json:",omitzero"`
+	// Second is a time that at least two rows reach, if one after Min is known. Unlike Max, it cannot come from a single wrong clock reading.
+	Second string `cbor:"300,keyasint,omitempty" json:",omitzero"`
 }
 
 // A FilterMatch is what a split's statistics say of a scan's filter.

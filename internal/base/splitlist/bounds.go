@@ -85,7 +85,7 @@ func Merge(columns []piece.Column, splits []piece.Split) []piece.Stats {
 func Sum(columns []piece.Column, splits []piece.Split) (sum piece.Split) {
 	tallies, byName := make([]tally, len(columns)), map[string]*tally{}
 	for i, c := range columns {
-		tallies[i] = tally{Stats: piece.Stats{Column: c.Name}, compare: orderOf(c.Type)}
+		tallies[i] = tally{Stats: piece.Stats{Column: c.Name}, compare: orderOf(c.Type), isTime: piece.IsTimeType(c.Type)}
 		byName[c.Name], byName[strings.ToLower(c.Name)] = &tallies[i], &tallies[i]
 	}
 	for _, split := range splits {
@@ -103,6 +103,9 @@ func Sum(columns []piece.Column, splits []piece.Split) (sum piece.Split) {
 	for _, t := range tallies {
 		if t.found { // a split without statistics of the column most likely lacks it
 			t.Inexact, t.Nulls = t.Inexact || t.rows != sum.Rows, t.Nulls+sum.Rows-t.rows
+			if t.Second == t.Min && !t.Inexact {
+				t.Second = "" // which says the same
+			}
 			sum.Stats = append(sum.Stats, t.Stats)
 		}
 	}
@@ -148,6 +151,7 @@ type tally struct {
 	compare          order
 	rows             int64 // that they cover
 	found, hasValues bool
+	isTime           bool
 }
 
 func (t *tally) add(s piece.Stats, rows int64) {
@@ -155,6 +159,12 @@ func (t *tally) add(s piece.Stats, rows int64) {
 		t.found, t.Sketch = true, s.Sketch
 	}
 	t.rows, t.Nulls, t.Bytes, t.Inexact, t.Sketch = t.rows+rows, t.Nulls+s.Nulls, t.Bytes+s.Bytes, t.Inexact || s.Inexact, t.Sketch.With(s.Sketch)
+	if t.isTime && s.Nulls < rows {
+		t.raiseSecond(s.SecondLatest(rows))
+		if t.hasValues {
+			t.raiseSecond(slices.MinFunc([]string{t.Max, s.Max}, t.roughOrder))
+		}
+	}
 	switch {
 	case s.Nulls >= rows:
 		return
@@ -174,6 +184,18 @@ func (t *tally) add(s piece.Stats, rows int64) {
 	if higher {
 		t.Max = s.Max
 	}
+}
+
+func (t *tally) raiseSecond(to string) {
+	if to != "" && (t.Second == "" || t.roughOrder(t.Second, to) < 0) {
+		t.Second = to
+	}
+}
+
+// roughOrder serves where no split is skipped by the outcome.
+func (t *tally) roughOrder(a, b string) int {
+	order, _ := t.compare(a, b)
+	return order
 }
 
 func (t *tally) less(a, b string) bool {

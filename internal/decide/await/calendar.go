@@ -3,6 +3,7 @@
 //
 // A site that has fed a table owes every period of it from its first on, and every hour and label that it has a
 // habit of, until it shows rows or a seal, or a declaration excuses it.
+// A date that it delivers piece by piece stays open until it shows rows beyond it, or says that it is whole.
 // A job needs all of that which it cannot be shown not to read. The
 // caller builds the table's Dates, has the planner try the job's filters on
 // their Candidates, and gives the outcome to Judge. The package is pure.
@@ -48,6 +49,12 @@ type Site struct {
 	// They show that it loads the table, but only a seal says that there is nothing to wait for.
 	Empty  []string
 	Sealed []string
+	// Through is the time before which it has said that it has delivered everything, or zero.
+	Through time.Time
+	// Deliveries say how its rows came. Of many into one partition, the first ManyDeliveries are enough.
+	Deliveries []Delivery
+	// ByRowTime says that its partitions are ranges of a time in the rows, as an Iceberg table's may be.
+	ByRowTime bool
 	// Skipped are periods that it still owed when retention passed them; see Dates.Skipped.
 	Skipped []string
 	// Withdrawn are periods that were taken out of the table on purpose. Only a filter that names one needs it again.

@@ -115,6 +115,10 @@ func without(sites []Site, columns period.Columns) (rest []Site) {
 	}
 	for _, site := range sites {
 		site.Loaded, site.Arrived = shortenAll(site.Loaded, site.Arrived)
+		site.Deliveries = slices.Clone(site.Deliveries)
+		for i, d := range site.Deliveries {
+			site.Deliveries[i].Partition = withoutColumns(d.Partition, columns)
+		}
 		site.Empty, _ = shortenAll(site.Empty, nil)
 		site.Sealed, _ = shortenAll(site.Sealed, nil)
 		rest = append(rest, site)
@@ -181,6 +185,8 @@ func (d Dates) Candidates() (partitions, beyond []string) {
 // A Judgement says what a job's input lacks. Each map gives periods by site, as the Calendar's method of that name does.
 type Judgement struct {
 	Late, LateLabels, Unreached map[piece.Site][]string
+	// Open has the periods to which sites may still add, since they deliver piece by piece.
+	Open map[piece.Site][]string
 	// Labels has, for each site of LateLabels, one that it lacks beside others that the job reads.
 	Labels map[piece.Site]string
 	Doubts []string
@@ -190,6 +196,7 @@ type Judgement struct {
 // A site that is late by several dates is listed by one, and by the next once it has made that good.
 func (d Dates) Judge(filters Filters, expired func(partition string) bool) Judgement {
 	j := Judgement{Late: map[piece.Site][]string{}, LateLabels: map[piece.Site][]string{}, Unreached: map[piece.Site][]string{}, Labels: map[piece.Site]string{}}
+	j.Open = map[piece.Site][]string{}
 	add := func(to, found map[piece.Site][]string, c *Calendar) {
 		for site, names := range found {
 			// Sites keep different nights from before retention's horizon, since a partition stays until all of its dates are old.
@@ -204,6 +211,7 @@ func (d Dates) Judge(filters Filters, expired func(partition string) bool) Judge
 		periods, labels := r.nights.lateLabels(needs)
 		add(j.Late, r.nights.late(needs, filters.Offset), r.nights)
 		add(j.LateLabels, periods, r.nights)
+		add(j.Open, r.nights.bySite(needs, openPeriods{r.nights, filters.Offset}.neededOf), r.nights)
 		add(j.Unreached, r.nights.unreached(needs), r.nights)
 		maps.Copy(j.Labels, labels)
 		j.Doubts = append(j.Doubts, r.nights.doubts(needs)...)

@@ -29,6 +29,8 @@ type history struct {
 	skipped []period.Period
 	labels  []string
 	gaps    []gap
+	// dates and parts say how its rows came: by day, and by their own periods.
+	dates, parts []arrival
 	// daily says that it has several days, and one period of each, as when it exports at its own midnight.
 	daily bool
 	// lead is how far ahead of UTC its latest hours have ended when they were loaded, if any had not even begun then.
@@ -60,6 +62,7 @@ func (c *Calendar) historyOf(site Site, periods map[string]period.Period, labels
 	}
 	h.labels = slices.Compact(slices.Sorted(slices.Values(h.labels)))
 	h.findCover()
+	h.dates, h.parts = arrivalsBy(site.Deliveries, periods, c.columns)
 	h.skipped = slices.DeleteFunc(c.parseAll(site.Skipped), h.has)
 	starts := distinct(h.starts)
 	h.daily = len(starts) > 1
@@ -135,8 +138,9 @@ func isAhead(p period.Period, at time.Time) bool {
 	return lengthOf(p) < day && p.Start.After(at.Add(time.Minute)) && p.Start.Sub(at) <= farthestZone
 }
 
-// clockOf gives the time in the zone by which a site names its hours, or the latest that it may be. Offset is that of the job's zone.
-func (c *Calendar) clockOf(site history, offset time.Duration) time.Time {
+// overBy gives the time by which a site's periods are over. That is the time in the zone by which it names its hours, or the
+// latest that it may be. Offset is that of the job's zone, and a job that asks for its own yesterday means all of it.
+func (c *Calendar) overBy(site history, offset time.Duration) time.Time {
 	lead := site.lead
 	for _, p := range site.loaded[firstFrom(site.loaded, c.now):] {
 		if arrived := c.arrivals[p.Start]; arrived.IsZero() && isAhead(p, c.now) {
@@ -150,7 +154,7 @@ func (c *Calendar) clockOf(site history, offset time.Duration) time.Time {
 	case !c.nightly: // one load of a history shows only the least that it can be
 		lead = farthestZone
 	}
-	return c.now.Add(lead)
+	return later(c.now.Add(lead), c.now.Add(offset).Truncate(day))
 }
 
 // activeIn reports whether the site has loaded or sealed a period that starts between two times.
@@ -166,8 +170,9 @@ func (h history) has(p period.Period) bool {
 	return begun > over || h.hasSealed(p)
 }
 
+// hasSealed also counts a period that ends by the time through which the site has said that it has delivered.
 func (h history) hasSealed(p period.Period) bool {
-	return slices.ContainsFunc(h.seals, func(seal period.Period) bool {
+	return !p.End.After(h.Through) || slices.ContainsFunc(h.seals, func(seal period.Period) bool {
 		return seal.Contains(p) || p.Contains(seal) && lengthOf(seal) <= time.Minute // a timestamp stands for its period
 	})
 }
@@ -175,6 +180,9 @@ func (h history) hasSealed(p period.Period) bool {
 // hasSealedLabel reports whether the seals of a period, which must have some, cover a label. That of region=eu says nothing of region=us.
 func (h history) hasSealedLabel(p period.Period, label partition.Partition) bool {
 	covered := true
+	if !p.End.After(h.Through) {
+		return true
+	}
 	for _, seal := range h.sealedLabels {
 		if seal.period.Contains(p) {
 			if covered = seal.terms.Overlaps(label); covered {

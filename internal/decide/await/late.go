@@ -26,10 +26,8 @@ func (c *Calendar) Late(filters Filters) map[piece.Site][]string {
 
 func (c *Calendar) late(needs []need, offset time.Duration) map[piece.Site][]string {
 	return c.bySite(needs, func(site history, n need) []period.Period {
-		clock, shown := c.clockOf(site, offset), c.now.Add(site.lead)
-		isOver := func(p period.Period) bool { // a job that asks for its own yesterday means all of it
-			return !p.End.After(clock) || !p.End.After(c.now.Add(offset).Truncate(day))
-		}
+		over, shown := c.overBy(site, offset), c.now.Add(site.lead)
+		isOver := func(p period.Period) bool { return !p.End.After(over) }
 		needed := slices.Concat(n.loaded, n.unloaded, keep(n.hours, isOver), keep(n.ahead, func(p period.Period) bool { return !p.End.After(shown) }),
 			keep(n.behind, func(p period.Period) bool { return !c.hasGoneOn(site, p) }))
 		newest := c.firstNightOf(needed)
@@ -98,7 +96,7 @@ func (n need) endsWith(p period.Period) bool {
 // and the period is not over. Without a habit, it must be all that the job would read of the site's last period.
 func (c *Calendar) holds(site history, g gap, n need) bool {
 	p, goneOn := g.period, c.hasGoneOn(site, g.period)
-	if g.firm && !c.stray[p.Start] && (n.bounded || goneOn || !p.End.After(c.clockOf(site, 0))) {
+	if g.firm && !c.stray[p.Start] && (n.bounded || goneOn || !p.End.After(c.overBy(site, 0))) {
 		return true
 	}
 	return n.endsWith(p) && !goneOn && !n.readsBeside(g)
@@ -160,7 +158,7 @@ func (c *Calendar) hasGoneOn(site history, p period.Period) bool {
 // however long, says that it has stopped. Newest is what firstNightOf gives for the periods that the filter needs.
 func (c *Calendar) owes(site history, p period.Period, newest time.Time) bool {
 	if len(site.signs) == 0 {
-		return site.isExpected() && p.Start.Equal(newest) // its first load is late
+		return site.isExpected() && p.Start.Equal(newest) && !site.hasSealed(p) // its first load is late
 	}
 	began := site.signs[0].Start
 	if c.stray[p.Start] { // it may be one of a few old days, and so may the site's first

@@ -101,6 +101,8 @@ type Listing struct {
 	Rewritten []Source
 	// Overwritten marks those of them that have other rows than their last versions had.
 	Overwritten map[piece.ID]bool
+	// Deliveries has Partition.Deliveries, by name.
+	Deliveries map[string]int
 
 	lost *intact.Record // from SetLost
 }
@@ -182,6 +184,7 @@ func (t *Txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 	if after.Since == 0 {
 		after.Since = h.Version + 1
 	}
+	load.Partitions = listing.withDeliveries(load.Partitions, h)
 	for old := range h.All {
 		if retired := listing.Retired[old.ID]; len(retired) > 0 {
 			t.DropFrom(h, old, func(p Partition) bool { return slices.Contains(retired, p.Name) })
@@ -251,10 +254,12 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		h = t.Lose(h, Selection{Site: at.Site}, lost, func(Seal) bool { return false })
 		h.LastDropped, h.Retention = before.LastDropped, before.Retention // unlike a drop, this says that the site will bring no more
 		h.Head = h.withRemoval(removed).Without(ended)
+		h.Through = withThrough(h.Through, at.Site, time.Time{})
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.Latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.Head = h.reshaped(nil)
 			if len(h.Sites) == 0 { // the table is gone, so no drop could clear these, and the next of its name would inherit them
+				h.Through, h.Watermark = nil, Watermark{}
 				h.Losers, h.Withdrawn, h.FailedLoads = nil, nil, slices.DeleteFunc(slices.Clone(h.FailedLoads), func(s FailedLoad) bool { return s.Dropped })
 			}
 		} else if h.hasOnlySnapshots(h.Attachments) {

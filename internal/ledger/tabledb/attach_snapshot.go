@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"braid/internal/base/drift"
 	"braid/internal/base/piece"
@@ -24,6 +25,8 @@ type Snapshot struct {
 	FieldIDs map[string]int `cbor:"230,keyasint,omitempty"`
 	// Added is the highest lake.File.Added so far. A known name with a higher one is another file.
 	Added int64 `cbor:"274,keyasint,omitempty"`
+	// Through is lake.Snapshot.Through, or the last that was seen.
+	Through time.Time `cbor:"300,keyasint,omitzero"`
 }
 
 // withSnapshot is the head once a site's table has the snapshot of its attachment.

@@ -258,7 +258,7 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 	}
 	if whole && h.Latest().exists() {
 		h.Declaration, h.LastDropped, h.Losers, h.FailedLoads, h.Retention = Declaration{}, nil, nil, nil, Retention{}
-		h.Withdrawn = nil
+		h.Withdrawn, h.Through = nil, nil
 		deleteDebts(t, h.Id)
 		t.Advance(h.reshaped(nil))
 	} else if len(t.Writes) > 0 || len(h.Attachments) < attached {

@@ -335,6 +335,7 @@ func (h History) accepts(load Load) error {
 		case len(h.SealBy) > 0 && !ok && i < len(load.Partitions):
 			return fmt.Errorf("%w: table %s is sealed by %v; put its files in folders such as %s=VALUE", core.ErrInvalid, h.Name, h.SealBy, h.SealBy[0])
 		case !sealed(partition.Name):
+		case len(p.Replace) == 0 && h.Watermark.Column != "": // a stream's late row must not get its whole batch refused
 		case len(p.Replace) == 0:
 			return fmt.Errorf("%w: %s has sealed %s of table %s; to change it, an administrator loads all of its files with --replace", core.ErrInvalid, load.Site, partition.Name, h.Name)
 		case !p.Administrator:

@@ -52,8 +52,11 @@ func (t *Txn) Lose(h History, s Selection, lost Losses, named func(Seal) bool) H
 		}
 		if !everywhere || slices.ContainsFunc(lost[who], isPart) {
 			h.Head = h.withDrop(FailedLoad{Site: who.origin, Heir: who.heir, Dropped: true, Partitions: lost[who]})
-		} else {
-			whole = append(whole, lost[who]...)
+			continue
+		}
+		whole = append(whole, lost[who]...)
+		if IsVouchedFor(now, who.origin) { // no gap in its dates would hold a job
+			h.Head = h.withDrop(FailedLoad{Site: who.origin, Heir: who.heir, Dropped: true, Partitions: h.gapsLeftBy(lost[who])})
 		}
 	}
 	h.Head = h.withWithdrawn(whole)
@@ -65,6 +68,12 @@ func (h History) withWithdrawn(partitions []string) Head {
 	if len(partitions) == 0 {
 		return h.Head
 	}
+	h.Withdrawn = FailedLoad{Partitions: slices.Concat(h.Withdrawn, h.gapsLeftBy(partitions))}.shortened().Partitions
+	return h.Head
+}
+
+// gapsLeftBy gives the dates of some partitions that are about to leave, without those that are older than all which stay.
+func (h History) gapsLeftBy(partitions []string) []string {
 	var rest Table
 	leaving := slices.Sorted(slices.Values(partitions))
 	for _, load := range typicalLoads(h.Latest()) {
@@ -74,8 +83,7 @@ func (h History) withWithdrawn(partitions []string) Head {
 	for i, name := range gaps {
 		gaps[i] = dateOf(name)
 	}
-	h.Withdrawn = FailedLoad{Partitions: slices.Concat(h.Withdrawn, gaps)}.shortened().Partitions
-	return h.Head
+	return gaps
 }
 
 // takesWholeDate reports whether a selector names a partition by the table's own date, and by nothing else.

@@ -21,7 +21,7 @@ const mostSkipped = 250
 
 // skippedBy gives the table's Retention.Skipped for when its horizon has moved on. Call it before any rows expire by that move.
 func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
-	if table.Irregular {
+	if !table.WaitsByPartitions() {
 		return table.Retention.Skipped
 	}
 	dates, _ := await.NewDates(HistoriesOf(table), now, table.Date) // without a date it has no readings
@@ -35,7 +35,7 @@ func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
 // withAwaited records as passed over the days that jobs on a table wait for, and that have expired by r. Nothing is known of the rows
 // that never came, so the bounds of those that did must not rule them out. Table is as it was before any rows expired by r.
 func withAwaited(t *Txn, r Retention, table Table, now time.Time) (Retention, error) {
-	if table.Irregular {
+	if !table.WaitsByPartitions() {
 		return r, nil
 	}
 	changes, err := core.NewCollection[core.StatusChange](&t.Ledger.Core, core.StatusChangeCollection).AllIn(t.CoreTxn)
@@ -75,9 +75,11 @@ func HistoriesOf(table Table) []await.Site {
 	}
 	for _, load := range table.Loads {
 		site := at(load.Origin())
+		site.ByRowTime = site.ByRowTime || load.IsAttached() && len(load.Partitions) > 0 && RangedColumn(table.Columns, load.Partitions[0].Name) != ""
 		for _, p := range load.Partitions {
 			if p.Rows > 0 {
 				site.Loaded, site.Arrived = append(site.Loaded, p.Name), append(site.Arrived, arrivalOf(load))
+				site.Deliveries = append(site.Deliveries, deliveryOf(load, p))
 			} else { // an export that fails often leaves an empty file
 				site.Empty = append(site.Empty, p.Name)
 			}
@@ -101,6 +103,9 @@ func HistoriesOf(table Table) []await.Site {
 	for _, seal := range table.Seals {
 		site := at(seal.Site)
 		site.Sealed = append(site.Sealed, seal.Partition)
+	}
+	for i := range sites {
+		sites[i].Through = StatedThrough(table, sites[i].Name)
 	}
 	for name, partition := range table.Retention.Began {
 		if site := at(name); len(site.Loaded)+len(site.Empty) > 0 {

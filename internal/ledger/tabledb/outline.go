@@ -26,6 +26,8 @@ type Outline struct {
 	Partitions func() await.Partitions
 	// PartlyBack is of the whole table, since it goes by counts of rows.
 	PartlyBack map[piece.Site][]string
+	// Watermarks are too. They are empty unless the table is declared to have them.
+	Watermarks await.Watermarks
 
 	calendars *lru.Cache[string, func() Calendar]
 }
@@ -44,6 +46,9 @@ type lastOutline struct {
 	outline *Outline
 	// table equals the outline's. It shares its slices with the latest version, which makes the next comparison quick.
 	table Table
+	// watermarks are those of the table's version marked.
+	watermarks await.Watermarks
+	marked     int64
 }
 
 // OutlineOf gives the very same outline for as long as a table's versions have equal ones.
@@ -52,7 +57,7 @@ func OutlineOf(t Table) *Outline {
 	if last == nil || t.Kept {
 		last = new(lastOutline)
 	}
-	back := PartlyBack(t)
+	back, marks := PartlyBack(t), last.watermarksOf(t)
 	t.FailedLoads = t.unsettled()  // that takes the newest loads
 	if len(undatedLoads(t)) == 0 { // or else each load's bounds count
 		t.Loads = typicalLoads(t)
@@ -60,9 +65,9 @@ func OutlineOf(t Table) *Outline {
 	t.Version, t.ReadAt, t.Loading, t.Replaced, t.index, t.sums, t.outlined = 0, 0, nil, nil, nil, nil, nil
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if last.outline == nil || !reflect.DeepEqual(last.table, t) || !reflect.DeepEqual(last.outline.PartlyBack, back) {
+	if last.outline == nil || !reflect.DeepEqual(last.table, t) || !reflect.DeepEqual(last.outline.PartlyBack, back) || !reflect.DeepEqual(last.outline.Watermarks, marks) {
 		calendars, _ := lru.New[string, func() Calendar](cachedCalendars) // fails only for a size below 1
-		last.outline = &Outline{t, sync.OnceValue(t.Begun), sync.OnceValue(func() await.Partitions { return await.Read(HistoriesOf(t)) }), back, calendars}
+		last.outline = &Outline{t, sync.OnceValue(t.Begun), sync.OnceValue(func() await.Partitions { return await.Read(HistoriesOf(t)) }), back, marks, calendars}
 	}
 	last.table = t
 	return last.outline
@@ -70,7 +75,20 @@ func OutlineOf(t Table) *Outline {
 
 // Equal is quick for outlines that OutlineOf has found to be equal.
 func (o *Outline) Equal(other *Outline) bool {
-	return o == other || reflect.DeepEqual(o.Table, other.Table) && reflect.DeepEqual(o.PartlyBack, other.PartlyBack)
+	return o == other || reflect.DeepEqual(o.Table, other.Table) && reflect.DeepEqual(o.PartlyBack, other.PartlyBack) && reflect.DeepEqual(o.Watermarks, other.Watermarks)
+}
+
+// watermarksOf works them out once for each version that is read as the latest, however many jobs wait.
+func (last *lastOutline) watermarksOf(t Table) await.Watermarks {
+	if t.Watermark.Column == "" || t.ReadAt == 0 {
+		return WatermarksOf(t)
+	}
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if last.marked != t.Version {
+		last.watermarks, last.marked = WatermarksOf(t), t.Version
+	}
+	return last.watermarks
 }
 
 // Calendar is for a job whose clock says now. No period begins within a minute, so the jobs of one minute share it.

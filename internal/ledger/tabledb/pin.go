@@ -18,6 +18,8 @@ type Pin struct {
 	Table   string   `cbor:"1,keyasint"`
 	Version int64    `cbor:"2,keyasint"`
 	Reading *Reading `cbor:"3,keyasint"` // if the table is a job's output
+	// Cutoff is set if the job reads only up to the table's lowest watermark.
+	Cutoff piece.Cutoff `cbor:"4,keyasint,omitzero"`
 }
 
 func (p Pin) Reads(output JobID) bool {

@@ -14,31 +14,40 @@ import (
 )
 
 // Declare sets which sites feed a table, and whether its partitions need seals.
-// The table need not have been loaded yet. Its date is set apart from the rest: a declaration
-// with only one of the two keeps the other, and an empty one ends both.
+// The table need not have been loaded yet. Its date and its watermark are each set apart from the rest, and an empty declaration ends all.
 func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error {
 	if len(d.SealBy) > 0 && (len(d.Sites) == 0 || d.Irregular) {
 		return fmt.Errorf("%w: a table that needs seals must name the sites that seal it, and cannot be irregular", core.ErrInvalid)
+	}
+	if d.Watermark.Column != "" && (len(d.SealBy) > 0 || d.Irregular) {
+		return fmt.Errorf("%w: a watermark takes the place of --seal-by and of --irregular; give only one of the three", core.ErrInvalid)
 	}
 	return l.update(ctx, func(t *Txn) error {
 		h, err := t.History(TableID(table))
 		if err != nil {
 			return err
 		}
+		through := h.Through
+		if d.isEmpty() { // this is also how a time that was stated by mistake is taken back
+			through = nil
+		}
 		d := d.after(h.Declaration)
-		if slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) && h.Irregular == d.Irregular && h.Date == d.Date {
+		if slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) && h.Irregular == d.Irregular && h.Date == d.Date && h.Watermark == d.Watermark && len(h.Through) == len(through) {
 			return nil
 		}
-		if (d.Irregular || d.Date != "") && len(d.Sites) == 0 && !h.Latest().exists() {
+		if !d.isEmpty() && len(d.Sites) == 0 && !h.Latest().exists() {
 			return fmt.Errorf("table %s: %w; load it first", table, core.ErrNotFound)
 		}
 		for _, seal := range h.seals {
+			if p, _ := period.Parse(seal.Partition); d.Watermark.Column != "" && p.Name == seal.Partition {
+				continue // a seal of a date alone states a watermark
+			}
 			if name, _ := d.sealName(seal.Partition); name != seal.Partition && (len(d.SealBy) > 0 || len(h.SealBy) > 0) {
 				return fmt.Errorf("%w: table %s already has seals such as %s, which --seal-by %q does not fit; check its spelling. "+
 					"If the table is to have other partitions, drop those partitions first, which takes their rows too, and load them again afterwards", core.ErrInvalid, table, seal.Partition, strings.Join(d.SealBy, ","))
 			}
 		}
-		h.Name, h.Declaration = cmp.Or(h.Name, table), d
+		h.Name, h.Declaration, h.Through = cmp.Or(h.Name, table), d, through
 		t.Advance(h.Head)
 		return nil
 	})
@@ -46,12 +55,22 @@ func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error
 
 // after gives what holds once d has followed an older declaration.
 func (d Declaration) after(old Declaration) Declaration {
-	if len(d.Sites) > 0 || d.Irregular {
-		d.Date = cmp.Or(d.Date, old.Date)
-	} else if d.Date != "" {
-		d.Sites, d.SealBy, d.Irregular = old.Sites, old.SealBy, old.Irregular
+	if d.isEmpty() {
+		return d
+	}
+	if len(d.Sites) == 0 && !d.Irregular {
+		if d.Sites = old.Sites; d.Watermark.Column == "" {
+			d.SealBy, d.Irregular = old.SealBy, old.Irregular
+		}
+	}
+	if d.Date = cmp.Or(d.Date, old.Date); len(d.SealBy) == 0 && !d.Irregular {
+		d.Watermark = cmp.Or(d.Watermark, old.Watermark)
 	}
 	return d
+}
+
+func (d Declaration) isEmpty() bool {
+	return len(d.Sites) == 0 && !d.Irregular && d.Date == "" && d.Watermark.Column == ""
 }
 
 func sealKey(table string, s Seal) string {
@@ -89,13 +108,10 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 		if err != nil {
 			return err
 		}
+		if err := checkFeeds(h, table, seal.Site); err != nil {
+			return err
+		}
 		now := h.Latest()
-		if !now.exists() {
-			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, core.ErrNotFound)
-		}
-		if len(h.Sites) > 0 && !slices.Contains(h.Sites, seal.Site) {
-			return fmt.Errorf("%w: table %s is declared for %v, not for %s", core.ErrInvalid, table, h.Sites, seal.Site)
-		}
 		name, err := now.checkSeal(seal.Partition)
 		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
 			if open, found := now.stillLoading(seal); found {
@@ -114,6 +130,17 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 		}
 		return err
 	})
+}
+
+// checkFeeds fails unless the table exists, and the site may deliver rows to it.
+func checkFeeds(h History, table string, site piece.Site) error {
+	if !h.Latest().exists() {
+		return fmt.Errorf("table %s: %w; `braid tables` lists them", table, core.ErrNotFound)
+	}
+	if len(h.Sites) > 0 && !slices.Contains(h.Sites, site) {
+		return fmt.Errorf("%w: table %s is declared for %v, not for %s", core.ErrInvalid, table, h.Sites, site)
+	}
+	return nil
 }
 
 // shutOutBy gives the test of whether files that are owed to a partition, which may be known only in part, could fall under a seal.

@@ -23,6 +23,8 @@ type Table struct {
 	// Loading are the loads that have begun and not ended.
 	Loading []Load
 	Seals   []Seal
+	// Through has the time before which each site has said that it has delivered everything. It is the present one, whatever the version.
+	Through map[piece.Site]time.Time
 	// LastDropped has one of the partitions that each site lost in its last drop or revert.
 	// It shows that the site loads the table, however few days are kept.
 	LastDropped map[piece.Site]string
@@ -50,10 +52,11 @@ type Table struct {
 	index    *loadIndex
 	outlined *lastOutline
 	removals []Removal
-	Shapes   Shapes   `cbor:"-" json:"-"` // at least as far as this version
-	Reading  *Reading `cbor:"-" json:"-"` // if it is a job's output
-	ReadAt   int64    `cbor:"-" json:"-"` // the revision of the ledger, if it was read as the latest version
-	Kept     bool     `cbor:"-" json:"-"` // see KeptBy
+	Shapes   Shapes       `cbor:"-" json:"-"` // at least as far as this version
+	Reading  *Reading     `cbor:"-" json:"-"` // if it is a job's output
+	ReadAt   int64        `cbor:"-" json:"-"` // the revision of the ledger, if it was read as the latest version
+	Kept     bool         `cbor:"-" json:"-"` // see KeptBy
+	Cutoff   piece.Cutoff `cbor:"-" json:"-"` // as a job has pinned it, or is about to
 }
 
 // A Declaration makes jobs wait for late input.
@@ -68,6 +71,8 @@ type Declaration struct {
 	Irregular bool `cbor:"Irregular,omitempty"`
 	// Date names the partition column whose date comes with the nights, in a table that has two dates.
 	Date string `cbor:"Date,omitempty"`
+	// Watermark, if it has a column, takes the place of all that is guessed from the names of partitions.
+	Watermark Watermark `cbor:"300,keyasint,omitzero"`
 }
 
 // A Seal says that a site has loaded all of a partition.
@@ -166,6 +171,8 @@ type Partition struct {
 	Reverts piece.Owner `cbor:"Reverts,omitempty"`
 	// Contents is the sum of its files' contentMarks. It is zero if it was loaded under disk format 11 or less.
 	Contents uint32 `cbor:"345,keyasint,omitempty"`
+	// Deliveries counts those in which all of an attached partition's files had come by this listing, if there were several.
+	Deliveries int `cbor:"300,keyasint,omitempty"`
 
 	_ struct{} `retired:"Repeated"`
 }
@@ -342,6 +349,8 @@ type Head struct {
 	// Widenings are those that every load of the latest columns has allowed, even one that has been dropped since.
 	Widenings drift.Widenings `cbor:"270,keyasint,omitempty"`
 	Withdrawn []string        `cbor:"257,keyasint,omitempty"`
+	// Through is as in Table.
+	Through map[piece.Site]time.Time `cbor:"301,keyasint,omitempty"`
 
 	_ struct{} `retired:"Borrowed,Delayed,Setbacks"`
 }
@@ -387,6 +396,7 @@ func (h History) At(version int64) Table {
 	t.Name, t.Declaration, t.Seals, t.Attachments, t.Losers = h.Name, h.Declaration, h.seals, h.Attachments, h.Losers
 	t.LastDropped, t.Retention, t.FailedLoads, t.removals, t.sums = h.LastDropped, h.Retention.Given(t.Loads), h.FailedLoads, h.Removals, h.sums
 	t.Columns, t.Widenings, t.Withdrawn, t.Shapes = h.columnsAt(version), h.Widenings, h.Withdrawn, h.Shapes
+	t.Through = h.Through
 	return t
 }
 
@@ -447,7 +457,7 @@ func (l Load) In(version int64) Load {
 
 func PinsOf(tables []Table) (pins []Pin) {
 	for _, t := range tables {
-		pins = append(pins, Pin{Table: t.Name, Version: t.Version, Reading: t.Reading})
+		pins = append(pins, Pin{Table: t.Name, Version: t.Version, Reading: t.Reading, Cutoff: t.Cutoff})
 	}
 	return pins
 }

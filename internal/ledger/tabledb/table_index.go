@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"braid/internal/decide/await"
 )
 
 // A loadIndex is of one version's loads. Its slices only grow at their ends, so it also serves the versions back to since.
@@ -36,12 +38,17 @@ func partitionMark(name string) uint32 { return uint32(xxh3.HashString(name)) }
 
 type indexBuilder struct {
 	loadIndex
-	// earliest is when a load of each kind first arrived.
-	earliest map[[sha256.Size]byte]time.Time
+	kinds map[[sha256.Size]byte]loadKind
+}
+
+// A loadKind has the number of its loads, and when the first arrived.
+type loadKind struct {
+	loads    int
+	earliest time.Time
 }
 
 func newIndexBuilder(since int64) *indexBuilder {
-	return &indexBuilder{loadIndex{since: since}, map[[sha256.Size]byte]time.Time{}}
+	return &indexBuilder{loadIndex{since: since}, map[[sha256.Size]byte]loadKind{}}
 }
 
 // extend takes loads that begin with those which it has.
@@ -69,10 +76,16 @@ func (b *indexBuilder) extend(loads []Load) {
 		if len(load.Marks) >= mostMarks {
 			add(sampledMark)
 		}
-		kind, arrived := load.kind(), arrivalOf(*load)
-		if earliest, known := b.earliest[kind]; !known || arrived.Before(earliest) {
-			b.earliest[kind], b.typical, b.typicalAt = arrived, append(b.typical, *load), append(b.typicalAt, place)
+		name, arrived := load.kind(), arrivalOf(*load)
+		kind := b.kinds[name]
+		isEarliest := kind.loads == 0 || arrived.Before(kind.earliest)
+		if isEarliest {
+			kind.earliest = arrived
 		}
+		if kind.loads++; isEarliest || kind.loads <= await.ManyDeliveries {
+			b.typical, b.typicalAt = append(b.typical, *load), append(b.typicalAt, place)
+		}
+		b.kinds[name] = kind
 	}
 	b.loads = loads
 }
@@ -113,8 +126,8 @@ func committedBy(loads []Load, version int64) int {
 	return sort.Search(len(loads), func(i int) bool { return loads[i].Since > version })
 }
 
-// typicalLoads is enough to tell which sites have rows in which partitions, and when the first of them arrived. It has the first
-// load of each kind, and any later one whose clock says that it came sooner. So a day's 288 batches at a site are one load.
+// typicalLoads is enough to tell which sites have rows in which partitions, and when the first of them arrived, and whether they came piece by piece.
+// It has the first three loads of each kind, and any later one whose clock says that it came sooner. So a day's 288 batches at a site are three loads.
 func typicalLoads(t Table) []Load {
 	if !isIndexed(t) {
 		return t.Loads

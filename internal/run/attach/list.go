@@ -131,7 +131,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 	}
 	listed := audit.readable()
 	change, kept, unread := compare(listed, records, l.holders)
-	change.Attachment = at
+	change.Attachment, change.Deliveries = at, deliveriesOfFiles(listed)
 	// A user's listing is recorded even if nothing has changed, so that one which began before it is refused.
 	isNew := byUser || at.Since == 0 || at.Vacated || at.Append != before.Append || confirmsAhead(q, at, records)
 	if l.Listing = change; isNew || len(l.Retired)+len(unread) > 0 || audit.judge(&l.Listing, nil) {

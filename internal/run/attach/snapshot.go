@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -92,6 +93,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 		for _, f := range fresh {
 			l.Splits = append(l.Splits, found.splits[f.source().ID])
 		}
+		l.Deliveries = found.deliveries.counts()
 		if at, err = l.recordSnapshot(ctx, q.Table, l.Attachment, snapshot, found.added); err != nil {
 			return Answer{}, err
 		}
@@ -108,7 +110,11 @@ func (l *lister) recordSnapshot(ctx context.Context, table string, at tabledb.At
 	if l.Columns, err = l.Pool.ColumnsOf(ctx, snapshot.Schema); err != nil {
 		return at, err
 	}
-	at.Snapshot = &tabledb.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added}
+	through := snapshot.Through
+	if through.IsZero() && at.Snapshot != nil && at.Snapshot.Table == snapshot.Table { // the snapshots that said so have expired
+		through = at.Snapshot.Through
+	}
+	at.Snapshot = &tabledb.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added, Through: through}
 	for _, field := range snapshot.Schema.Fields {
 		at.Snapshot.FieldIDs[field.Name] = field.ID
 	}
@@ -127,16 +133,17 @@ type finder struct {
 	sizes       map[string]int64
 	addedBefore int64
 
-	mu       sync.Mutex
-	versions map[string]string // by a file's name
-	listed   []file
-	added    int64                    // the highest of those listed
-	splits   map[piece.ID]piece.Split // of the other sources
+	mu         sync.Mutex
+	versions   map[string]string // by a file's name
+	listed     []file
+	deliveries deliveries
+	added      int64                    // the highest of those listed
+	splits     map[piece.ID]piece.Split // of the other sources
 }
 
 // newFinder takes over the versions that were pinned before, unless it is to look at every file afresh.
 func (l *lister) newFinder(ctx context.Context, records []record, afresh bool) (*finder, error) {
-	f := &finder{lister: l, known: map[piece.ID]bool{}, sizes: map[string]int64{}, versions: map[string]string{}, splits: map[piece.ID]piece.Split{}}
+	f := &finder{lister: l, known: map[piece.ID]bool{}, sizes: map[string]int64{}, versions: map[string]string{}, splits: map[piece.ID]piece.Split{}, deliveries: deliveries{}}
 	for _, r := range records {
 		splits, err := l.Ledger.Splits(ctx, r.load)
 		if err != nil {
@@ -207,6 +214,11 @@ func (f *finder) add(ctx context.Context, from lake.File) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listed = append(f.listed, file{File: origin.File{Name: from.Name, Version: split.Hash.String(), Size: from.Size}, Partition: from.Partition})
+	if from.Commit != 0 {
+		f.deliveries.addCommit(from.Partition, from.Commit)
+	} else {
+		f.deliveries.addTime(from.Partition, time.UnixMilli(from.Added))
+	}
 	if !f.known[id] {
 		f.splits[id] = split
 	}

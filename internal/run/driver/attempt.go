@@ -214,7 +214,7 @@ func holdersOf(tables []tabledb.Table) map[string][]piece.Site {
 func Query(spec ledger.Spec, tables []tabledb.Table) plan.Query {
 	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil}
 	for _, t := range tables {
-		table := plan.Table{Name: t.Name, Columns: t.Columns}
+		table := plan.Table{Name: t.Name, Columns: t.Columns, Cutoff: t.Cutoff}
 		for _, h := range t.Holdings() {
 			table.Sites = append(table.Sites, plan.SiteStats{Site: h.Site, Rows: h.Rows, Bytes: h.Bytes, Stats: h.Stats})
 		}

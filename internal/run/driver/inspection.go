@@ -33,6 +33,8 @@ type Inspection struct {
 	Spec ledger.Spec
 	// Now tells which partitions are in the future.
 	Now time.Time
+	// IsProgram says that the job reads whole files, so that no watermark can cut them off.
+	IsProgram bool
 
 	sites siteView
 }
@@ -131,7 +133,7 @@ func (j *judgement) renew(ctx context.Context, in Inspection, tables []tabledb.T
 }
 
 func noMissingInput() MissingInput {
-	return MissingInput{advice: map[tabledb.Shortfall]string{}, retirement: map[tabledb.Shortfall]string{}}
+	return MissingInput{advice: map[tabledb.Shortfall]string{}, retirement: map[tabledb.Shortfall]string{}, cutoffs: map[string]time.Time{}}
 }
 
 // answer asks the planner only what it has not answered before. The caller may change the answers.

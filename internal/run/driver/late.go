@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
@@ -21,15 +22,19 @@ import (
 type lack string
 
 const (
-	unloaded  lack = "has not loaded"
-	partly    lack = "has loaded only what the job's filter rules out in"
-	unreached lack = "is out of reach, and may have more to load of"
-	unsealed  lack = "has not sealed"
-	loading   lack = "is still loading"
+	unloaded   lack = "has not loaded"
+	partly     lack = "has loaded only what the job's filter rules out in"
+	unreached  lack = "is out of reach, and may have more to load of"
+	unfinished lack = "delivers its rows piece by piece, and may have more of"
+	unsealed   lack = "has not sealed"
+	loading    lack = "is still loading"
 	// This is said of any load that failed, was refused or was killed.
 	abandoned  lack = "gave up a load of"
 	incomplete lack = "has lost rows or a _SUCCESS file in"
-	unlisted   lack = "cannot be asked to list its files"
+	behind     lack = "is behind with"
+	// A watermark's column that the table lacks is no site's fault, and no wait would bring it.
+	unmarked lack = "lacks its watermark's column"
+	unlisted lack = "cannot be asked to list its files"
 	// Rows that have expired are no site's fault, and will never come.
 	expired lack = "have expired"
 )
@@ -48,7 +53,11 @@ type delay struct {
 	label string
 	// passedOver says that no site has the partitions, and the table has later ones.
 	passedOver bool
+	// watermark is that of a site which is behind, or zero if it has none. The job needs it to reach bound, or needs any if that is zero.
+	watermark, bound time.Time
 }
+
+func (d delay) isHopeless() bool { return d.lack == expired || d.lack == unmarked }
 
 // sameSource reports whether two delays are of one table and site.
 func (d delay) sameSource(other delay) bool { return d.table == other.table && d.site == other.site }
@@ -59,6 +68,9 @@ const namedAtMost = 5
 func (d delay) String() string {
 	if d.lack == expired {
 		return fmt.Sprintf("the rows of table %s up to %s have expired, and the job's filter names some of their dates", d.table, d.partitions[0])
+	}
+	if d.lack == behind || d.lack == unmarked {
+		return describeWatermark(d)
 	}
 	if d.archived != "" {
 		return fmt.Sprintf("site %s cannot read table %s: %s %v", d.site, d.table, d.archived, origin.ErrArchived)
@@ -94,6 +106,8 @@ type MissingInput struct {
 	advice map[tabledb.Shortfall]string
 	// retirement says how to stop waiting for some of those for good.
 	retirement map[tabledb.Shortfall]string
+	// cutoffs has the lowest watermark of each table that the job reads only up to that.
+	cutoffs map[string]time.Time
 }
 
 // Why says which sites are behind. It is empty if none is.
@@ -126,6 +140,10 @@ func (v MissingInput) Remedy(id tabledb.JobID) string {
 		}
 		atSite = fmt.Sprintf("the job starts once that is loaded; %sif site %s has %s to load, run `braid seal %s %s` there; %s",
 			v.advice[key], d.site, nothing, d.table, shellWords(seals), v.retirement[key])
+	case behind, unmarked:
+		atSite = remedyForWatermark(d)
+	case unfinished:
+		atSite = remedyForUnfinished(d)
 	case unsealed:
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case incomplete:
@@ -166,11 +184,14 @@ func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *tabled
 			v.add(table, unsealed, missingSeals(table, passed))
 		})
 	}
-	in.askAboutFailedLoads(q, v, table)
+	in.askAboutFailedLoads(q, v, outline)
+	if table.Watermark.Column != "" {
+		in.askAboutWatermarks(q, v, outline)
+	}
 	var bounded lowerBounds
 	gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 })
 	passedOver := table.Retention.NeverLoaded()
-	if !table.Irregular || len(gone)+len(passedOver) > 0 {
+	if table.WaitsByPartitions() || len(gone)+len(passedOver) > 0 {
 		in.askAboutDates(q, v, outline, &bounded)
 	}
 	if len(gone)+len(passedOver) > 0 {
@@ -202,9 +223,7 @@ func (v *MissingInput) askAboutColumns(q *questionnaire, table tabledb.Table) {
 }
 
 // isHopeless reports whether the job lacks rows that no wait would bring.
-func (v MissingInput) isHopeless() bool {
-	return slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == expired })
-}
+func (v MissingInput) isHopeless() bool { return slices.ContainsFunc(v.delays, delay.isHopeless) }
 
 // add keeps one reason for each site and table: one that no seal would get past, or else the first.
 // Nobody is late with what has expired, unless a load of it has failed since. Package await has seen to that for unloaded dates.
@@ -273,7 +292,7 @@ func (v MissingInput) shortfalls(reachable func(piece.Site) bool) (all []tabledb
 		if slices.ContainsFunc(all, func(s tabledb.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
 			continue
 		}
-		s := tabledb.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: d.lack != expired && !reachable(d.site)}
+		s := tabledb.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: !d.isHopeless() && !reachable(d.site)}
 		if s.LeftOut {
 			s.Why += ", and was out of reach, so none of its rows were read"
 		}

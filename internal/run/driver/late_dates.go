@@ -64,7 +64,7 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *t
 	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(read plan.PartitionAnswer) { filters.Read = read })
 	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true, Beyond: beyond}, func(asked plan.PartitionAnswer) {
 		filters.Asked = asked
-		if *bounded = lowerBoundsOf(dates.First, filters); table.Irregular {
+		if *bounded = lowerBoundsOf(dates.First, filters); !table.WaitsByPartitions() {
 			return
 		}
 		found := dates.Judge(filters, table.Retention.HasExpired)
@@ -83,7 +83,8 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *t
 		if v.add(table, unloaded, found.Late); len(found.LateLabels) > 0 && sealsDates(table) {
 			v.add(table, partly, found.LateLabels)
 		}
-		if len(table.SealBy) == 0 {
+		if len(table.SealBy) == 0 { // or else the job waits for their seals
+			v.add(table, unfinished, found.Open)
 			v.noteUnreached(table, found.Unreached, in.Spec.AllowPartial)
 		}
 		v.explain(table, dates, found)
@@ -153,7 +154,7 @@ func sealsFor(begun, periods []string) (seals []string) {
 // adviceOn gives the remedy for a site's lack where a seal is not the likely one.
 func adviceOn(table tabledb.Table, partitions []string, now time.Time) string {
 	last, _ := period.Parse(partitions[len(partitions)-1])
-	switch source := hiddenSource(table, last.Name); {
+	switch source := tabledb.RangedColumn(table.Columns, last.Name); {
 	case source != "" && last.End.After(now):
 		return fmt.Sprintf("the job's filter may reach %s, which is not over; if that is not meant, add an upper bound such as %s < current_date, "+
 			"since braid cannot tell which dates a pattern of %[2]s names; ", last.Name, source)
@@ -185,16 +186,15 @@ func howToRetire(table tabledb.Table, sites []await.Site, site piece.Site, parti
 	return fmt.Sprintf("if site %s no longer loads the table, run `braid declare %s --sites %s`; ", site, table.Name, strings.Join(others, ","))
 }
 
-// hiddenSource gives ts for a partition such as Iceberg's ts_day=2027-01-04, which is a range of that column's values.
-func hiddenSource(table tabledb.Table, partition string) string {
-	has := func(name string) bool {
-		return slices.ContainsFunc(table.Columns, func(c piece.Column) bool { return strings.EqualFold(c.Name, name) })
-	}
-	field, _, _ := strings.Cut(partition, "=")
-	if source := field[:max(0, strings.LastIndex(field, "_"))]; !has(field) && has(source) {
-		return source
-	}
-	return ""
+// remedyForUnfinished names the ways to close a date that a site delivers piece by piece.
+func remedyForUnfinished(d delay) string {
+	last, _ := period.Parse(d.partitions[len(d.partitions)-1])
+	return fmt.Sprintf("the job starts once site %s has later rows; if it has delivered all of that, run `%s` there; "+
+		"for a stream, `braid declare %s --watermark COLUMN --lateness 15m` tells that from the rows' times; ", d.site, throughCommand(d.table, last.End), d.table)
+}
+
+func throughCommand(table string, through time.Time) string {
+	return fmt.Sprintf("braid load %s --through %s", table, through.UTC().Format("2006-01-02T15:04"))
 }
 
 func askForDate(table string, columns []string) string {
@@ -204,7 +204,7 @@ func askForDate(table string, columns []string) string {
 
 // UndeclaredDate is a sentence that asks for a declaration, if the table has several dates and jobs wait by each.
 func UndeclaredDate(table tabledb.Table, now time.Time) string {
-	if table.Irregular {
+	if !table.WaitsByPartitions() {
 		return ""
 	}
 	if columns := loadedDates(table, now).Undeclared(); columns != nil {

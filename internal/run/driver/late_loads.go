@@ -17,7 +17,8 @@ import (
 // This file finds the open and the failed loads that hold a job.
 
 // askAboutFailedLoads finds the failed loads into partitions that the job may read.
-func (in Inspection) askAboutFailedLoads(q *questionnaire, v *MissingInput, table tabledb.Table) {
+func (in Inspection) askAboutFailedLoads(q *questionnaire, v *MissingInput, outline *tabledb.Outline) {
+	table := outline.Table
 	if failedLoads := table.OpenFailedLoads(); len(failedLoads) > 0 {
 		var partitions []string
 		for _, s := range failedLoads {
@@ -25,6 +26,7 @@ func (in Inspection) askAboutFailedLoads(q *questionnaire, v *MissingInput, tabl
 		}
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) {
 			v.noteFailedLoads(table, failedLoads, passedByAny(passed), in.sites.standing)
+			v.add(table, unloaded, droppedBehindWatermarks(outline, failedLoads, passedByAny(passed), in.sites.standing))
 		})
 	}
 }
@@ -120,6 +122,9 @@ func brings(l tabledb.Load, awaited ledger.AwaitedLoad) bool {
 func onlyAwaited(tables []tabledb.Table, awaited []ledger.AwaitedLoad) []tabledb.Table {
 	tables = slices.Clone(tables)
 	for i, table := range tables {
+		if table.Watermark.Column != "" { // any open load may keep a site's watermark back
+			continue
+		}
 		tables[i].Loading = slices.DeleteFunc(slices.Clone(table.Loading), func(l tabledb.Load) bool {
 			return !slices.ContainsFunc(awaited, func(load ledger.AwaitedLoad) bool { return brings(l, load) || l.Announcement == load.ID })
 		})

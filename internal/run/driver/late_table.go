@@ -20,7 +20,7 @@ func LateSites(members Members, table tabledb.Table, now time.Time) map[piece.Si
 	}
 	late := map[piece.Site]string{}
 	for _, d := range v.delays {
-		if d.lack != expired {
+		if !d.isHopeless() {
 			late[d.site] = cmp.Or(late[d.site], d.String())
 		}
 	}

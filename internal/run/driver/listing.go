@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,8 +29,10 @@ type listingKey struct {
 type listing struct {
 	// seals are those that the site had made when it was first asked. A listing
 	// from before a seal may lack files that the seal vouches for.
-	seals  []tabledb.Seal
-	ticket int64
+	seals []tabledb.Seal
+	// through is the same for what it has said by `braid load --through`.
+	through time.Time
+	ticket  int64
 	// first and last are the counts of listings in the site's answers.
 	first, last int64
 	trouble     string
@@ -54,8 +57,8 @@ func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []tabledb
 	for _, table := range tables {
 		for _, at := range table.Attachments {
 			key, seals := listingKey{table.Name, at.Since}, sealsOf(table, at.Site)
-			if all[key] == nil || !slices.Equal(all[key].seals, seals) {
-				all[key] = &listing{seals: seals}
+			if all[key] == nil || !slices.Equal(all[key].seals, seals) || !all[key].through.Equal(table.Through[at.Site]) {
+				all[key] = &listing{seals: seals, through: table.Through[at.Site]}
 			}
 			if l := all[key]; !l.vouches(at) && !slices.Contains(asked, l) {
 				asked = append(asked, l)

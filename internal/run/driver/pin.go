@@ -193,7 +193,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []tabledb
 		w.why, w.causes = g.settling.why(tables, time.Now()), MissingInput{delays: g.settling.late}.causes()
 	}
 	if err != nil || len(v.delays) == 0 || g.record.AllowPartial {
-		return tables, v.shortfalls(func(site piece.Site) bool {
+		return v.CutOff(tables), v.shortfalls(func(site piece.Site) bool {
 			return g.term.Mesh.Reachable(site) && !slices.ContainsFunc(dark, func(d delay) bool { return d.site == site })
 		}), w, err
 	}
@@ -242,7 +242,7 @@ func (g *gate) judge(ctx context.Context, tables []tabledb.Table) (_ MissingInpu
 	if first {
 		// The later of two clocks, so that one which is behind does not put today in the future.
 		now := slices.MaxFunc([]time.Time{g.record.Now, g.term.Ledger.Latest()}, time.Time.Compare)
-		g.inspection = Inspection{Pool: g.term.Pool, Mesh: cmp.Or[Members](g.members, g.term.Mesh), Spec: g.record.Spec, Now: now}
+		g.inspection = Inspection{Pool: g.term.Pool, Mesh: cmp.Or[Members](g.members, g.term.Mesh), Spec: g.record.Spec, Now: now, IsProgram: g.record.Program != (core.Blob{})}
 	} else {
 		tables = onlyAwaited(tables, g.awaited)
 	}
@@ -274,9 +274,14 @@ func (g *gate) warnAtLast(ctx context.Context, from *ledger.Ledger, tables []tab
 	if err != nil {
 		return err
 	}
+	// A running total would otherwise gain a note of a watermark each night.
+	inherited = slices.DeleteFunc(inherited, func(w string) bool { return isWatermarkNote(w, tables) })
 	warnings := slices.Concat(g.judgement.verdict.Warnings, inherited, ofSegments)
+	kept := slices.DeleteFunc(slices.Clone(tables), func(t tabledb.Table) bool { return !t.IsKept() })
+	warnings = slices.DeleteFunc(warnings, func(w string) bool { return isWatermarkNote(w, kept) })
 	untrue := slices.DeleteFunc(slices.Clone(g.warnings()), func(w string) bool {
-		return len(g.record.Kept) > 0 || !doubtForm.MatchString(w) || slices.Contains(warnings, w)
+		mayGo := len(g.record.Kept) == 0 && doubtForm.MatchString(w) || isWatermarkNote(w, tables) && !isWatermarkNote(w, kept)
+		return !mayGo || slices.Contains(warnings, w)
 	})
 	return g.warn(ctx, warnings, untrue...)
 }
@@ -320,7 +325,7 @@ func (g *gate) relist(v MissingInput, tables []tabledb.Table) {
 	for _, table := range tables {
 		for _, at := range table.Attachments {
 			if slices.ContainsFunc(v.delays, func(d delay) bool {
-				return slices.Contains([]lack{unloaded, partly, incomplete}, d.lack) && d.table == table.Name && d.site == at.Site
+				return slices.Contains([]lack{unloaded, partly, unfinished, behind, incomplete}, d.lack) && d.table == table.Name && d.site == at.Site
 			}) {
 				delete(g.listed, listingKey{table.Name, at.Since})
 			}

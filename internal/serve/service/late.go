@@ -91,8 +91,9 @@ func lastLoadsOf(table tabledb.Table) (sites []*api.LastLoad) {
 			last[load.Site] = at
 		}
 	}
+	watermarks := shownWatermarks(table)
 	for _, site := range slices.Sorted(maps.Keys(last)) {
-		sites = append(sites, &api.LastLoad{Table: table.Name, Site: string(site), Time: timeOf(last[site])})
+		sites = append(sites, &api.LastLoad{Table: table.Name, Site: string(site), Time: timeOf(last[site]), Watermark: timeOf(watermarks[site])})
 	}
 	return sites
 }

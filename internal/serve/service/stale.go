@@ -90,8 +90,8 @@ func (st staleness) hasOtherRows(ctx context.Context, j ledger.Job, pin tabledb.
 	seen := map[string]bool{}
 	for _, load := range now.Loads {
 		for _, partition := range load.AddedSince(pin.Version) {
-			if !seen[partition] {
-				seen[partition], added = true, append(added, partitionOnly(load, partition))
+			if split, timed := withTimes(partitionOnly(load, partition), load, now); timed || !seen[partition] {
+				seen[partition], added = true, append(added, split)
 			}
 		}
 	}

@@ -244,7 +244,7 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	var late driver.MissingInput
 	judged := query.plan != nil && !slices.ContainsFunc(query.tables, func(t tabledb.Table) bool { return len(t.Attachments) > 0 })
 	if judged {
-		if late, err = (driver.Inspection{Pool: s.Pool, Mesh: s.Mesh, Spec: spec, Now: s.Ledger.Latest()}).Judge(ctx, query.tables); err != nil {
+		if late, err = (driver.Inspection{Pool: s.Pool, Mesh: s.Mesh, Spec: spec, Now: s.Ledger.Latest(), IsProgram: program != nil}).Judge(ctx, query.tables); err != nil {
 			return j, err
 		}
 	}
@@ -266,7 +266,7 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 		return j, err
 	}
 	ready := judged && late.Why() == "" && !query.needsGate && spec.BuildsOn() == ""
-	j, err = s.Ledger.Submit(writing, spec, s.driverSite(spec), query.tables, ready, func(j ledger.Job) { driver.BeginAhead(ctx, s.Mesh, j) })
+	j, err = s.Ledger.Submit(writing, spec, s.driverSite(spec), late.CutOff(query.tables), ready, func(j ledger.Job) { driver.BeginAhead(ctx, s.Mesh, j) })
 	auditInputs(ctx, spec, err)
 	crash.JobSubmitted.Reach()
 	if j.State == ledger.Waiting && j.Now.Equal(spec.Now) && !j.AllowPartial && late.Why() != "" {

@@ -65,6 +65,7 @@ func tableOf(t tabledb.Table) *api.Table {
 		site := at(seal.Site)
 		site.Sealed = append(site.Sealed, seal.Partition)
 	}
+	describeWatermarks(table, t)
 	return table
 }
 
@@ -95,7 +96,7 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	defer func() {
-		auth.Audit(ctx, "declare a table", err, "table", req.Table, "sites", req.Sites, "seal_by", req.SealBy, "irregular", req.Irregular, "date", req.Date)
+		auth.Audit(ctx, "declare a table", err, "table", req.Table, "sites", req.Sites, "seal_by", req.SealBy, "irregular", req.Irregular, "date", req.Date, "watermark", req.Watermark.GetColumn(), "lateness", req.Watermark.GetLateness().AsDuration())
 	}()
 	if err := s.checkTableName(ctx, req.Table); err != nil {
 		return nil, err
@@ -106,6 +107,9 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 			return nil, invalid("there is no site %q; the sites are %v", site, known)
 		}
 		d.Sites = append(d.Sites, piece.Site(site))
+	}
+	if d.Watermark, err = watermarkOf(req.Watermark); err != nil {
+		return nil, err
 	}
 	if err := s.checkDeclaredColumns(ctx, req.Table, d); err != nil {
 		return nil, err
@@ -137,6 +141,9 @@ func (s *Service) checkDeclaredColumns(ctx context.Context, name string, d table
 	if err := driver.CheckDate(table, time.Now()); err != nil {
 		return invalid("%v", err)
 	}
+	if err := tabledb.CheckWatermark(table); err != nil {
+		return invalid("%v", err)
+	}
 	if !needsSeals(table) || len(table.Begun()) > 0 {
 		return nil
 	}
@@ -148,7 +155,7 @@ func (s *Service) checkDeclaredColumns(ctx context.Context, name string, d table
 	return nil
 }
 
-// Seal says that this site has loaded all of a partition.
+// Seal says that this site has loaded all of a partition, or all rows before some time.
 func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, error) {
 	if err := cmp.Or(s.checkSite(req.Site), checkPartition(req.Partition)); err != nil {
 		return nil, err
@@ -157,6 +164,12 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, er
 	defer cancel()
 	if err := outbox.Flush(ctx, s.Mesh, s.site, req.Table); err != nil {
 		return nil, err
+	}
+	if req.Through != nil {
+		if req.Partition != "" || !req.Through.IsValid() {
+			return nil, invalid("give either a partition or a valid time")
+		}
+		return new(api.Done), tabledb.Watermarks{Ledger: &s.Ledger.TableDB}.State(ctx, req.Table, s.site, req.Through.AsTime())
 	}
 	seal := s.Ledger.Seal
 	if req.DespiteFailure {

@@ -334,6 +334,7 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		return key{name, vector.StorageType + vector.PathOrInlineDv, vector.Offset}, err
 	}
 	settled, found, bySpark := map[key]bool{}, totals{}, false
+	var commitNumber int64
 	add := func(a action) error {
 		if a.Add == nil {
 			return nil
@@ -347,10 +348,11 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		if err != nil || file.Rows == 0 {
 			return err
 		}
+		file.Commit = commitNumber
 		return each(file)
 	}
-	for _, commit := range l.commits {
-		bySpark = isBySpark(commit)
+	for i, commit := range l.commits {
+		bySpark, commitNumber = isBySpark(commit), int64(len(l.commits)-i)
 		named := map[key]bool{} // the actions of one commit have no order
 		for _, a := range commit {
 			if file := cmp.Or(a.Add, a.Remove); file != nil {
@@ -365,7 +367,7 @@ func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File)
 		}
 		maps.Copy(settled, named)
 	}
-	bySpark = false
+	bySpark, commitNumber = false, 0
 	if err := l.addCheckpoint(ctx, add); err != nil {
 		return err
 	}

@@ -273,7 +273,7 @@ func (t *icebergTable) file(spec partitionSpec, entry iceberg.ManifestEntry) (fi
 	if format := string(from.FileFormat()); !strings.EqualFold(format, string(iceberg.ParquetFile)) {
 		return file, unimplemented(t.location, "data files in "+format, "rewrite them as Parquet")
 	}
-	file = File{Size: from.FileSizeBytes(), Added: entry.SequenceNum(), TableFile: piece.TableFile{Schema: t.schema, Rows: from.Count()}}
+	file = File{Size: from.FileSizeBytes(), Added: entry.SequenceNum(), Commit: entry.SnapshotID(), TableFile: piece.TableFile{Schema: t.schema, Rows: from.Count()}}
 	if file.Name, err = nameOf(t.location, from.FilePath()); err != nil {
 		return file, err
 	}

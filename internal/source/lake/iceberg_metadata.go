@@ -54,6 +54,7 @@ func (m *icebergMetadata) follows(name string) bool {
 
 type icebergSnapshot struct {
 	ID           int64  `json:"snapshot-id"`
+	Parent       *int64 `json:"parent-snapshot-id"`
 	ManifestList string `json:"manifest-list"`
 	KeyID        string `json:"key-id"`
 	Summary      map[string]any
@@ -93,7 +94,7 @@ func (r decoder) openIceberg(ctx context.Context, location string) (*Snapshot, e
 			return nil, unimplemented(location, "a snapshot without a manifest list", "commit to it once more")
 		default:
 			t.manifestList, snapshot.Name = m.Snapshots[i].ManifestList, fmt.Sprint("snapshot ", *m.SnapshotID)
-			t.summary = m.Snapshots[i].Summary
+			t.summary, snapshot.Through = m.Snapshots[i].Summary, validThrough(m.Snapshots, *m.SnapshotID)
 		}
 	}
 	list, err := t.statList(ctx)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
@@ -44,6 +45,8 @@ type Snapshot struct {
 	Schema *piece.Schema
 	// WritesIceberg says that a Delta table has UniForm, so that Iceberg's log in its folder is only a copy.
 	WritesIceberg bool
+	// Through is the time before which its writer says that it has every row, or zero.
+	Through time.Time
 	// Files calls back with each data file that has rows, until that gives an error. It may be called once.
 	Files func(ctx context.Context, each func(File) error) error
 	// IsKnown may be set before that, to say of which files no statistics are needed.
@@ -61,6 +64,8 @@ type File struct {
 	Partition string
 	// Added is higher for a file that came later: Iceberg's sequence number, or the time of writing in Delta's log.
 	Added int64
+	// Commit is the same for the files of one commit. It is zero for those in a Delta table's checkpoint.
+	Commit int64
 
 	stats     []piece.Stats
 	readStats func(*File) // in the child

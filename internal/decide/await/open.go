@@ -1,0 +1,188 @@
+package await
+
+// This file keeps a date open at a site that delivers piece by piece. Some of the date's rows then say nothing of the rest, so
+// it is whole only once the site shows rows beyond it, or says so. See journal/watermarks.md.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/base/period"
+)
+
+const (
+	// ManyDeliveries of one date are a stream or a loop. Two may be a load and a file that it forgot.
+	ManyDeliveries = 3
+	// witnesses is how many rows it takes to show that a site has come to some time. One may be from a wrong clock.
+	witnesses = 2
+)
+
+// A Delivery is what one load, or one listing of attached files, brought to a partition.
+type Delivery struct {
+	Partition string
+	// Load is the same for what came together.
+	Load int64
+	Rows int64
+	// Of counts the partition's deliveries so far, if a listing has found several.
+	Of int
+	// Corrects says that it took the place of other rows, and so is no further piece.
+	Corrects bool
+}
+
+// An arrival says how a site's rows of one period came.
+type arrival struct {
+	period period.Period
+	rows   int64
+	// pieces is the most deliveries that any of its labels took. A site may load each region at once, and in a command of its own.
+	pieces int
+	// load is one of those.
+	load int64
+}
+
+// arrivalsBy sums up a site's deliveries by date, and by the partitions' own periods. Both are in order.
+func arrivalsBy(deliveries []Delivery, periods map[string]period.Period, columns period.Columns) (dates, parts []arrival) {
+	deliveries = slices.DeleteFunc(slices.Clone(deliveries), func(d Delivery) bool { _, dated := periods[d.Partition]; return !dated })
+	ownPeriod := func(d Delivery) period.Period { return periods[d.Partition] }
+	dateOf := func(d Delivery) period.Period {
+		p := periods[d.Partition]
+		if lengthOf(p) < day {
+			p = period.Period{Start: p.Start.Truncate(day), End: p.Start.Truncate(day).Add(day)}
+		}
+		return p
+	}
+	labels := recurringLabels(deliveries, periods, columns)
+	return sumUp(deliveries, labels, dateOf), sumUp(deliveries, labels, ownPeriod)
+}
+
+// recurringLabels gives the rest of each delivery's name. It gives "" for one that only a single period has among several, as batch=1754 is.
+func recurringLabels(deliveries []Delivery, periods map[string]period.Period, columns period.Columns) (labels []string) {
+	firstSeen, recurs, starts := map[string]time.Time{}, map[string]bool{}, map[time.Time]bool{}
+	for _, d := range deliveries {
+		label, start := withoutColumns(d.Partition, columns), periods[d.Partition].Start
+		if _, seen := firstSeen[label]; !seen {
+			firstSeen[label] = start
+		}
+		labels, recurs[label], starts[start] = append(labels, label), recurs[label] || !start.Equal(firstSeen[label]), true
+	}
+	for i, label := range labels {
+		if len(starts) > 1 && !recurs[label] {
+			labels[i] = ""
+		}
+	}
+	return labels
+}
+
+func sumUp(deliveries []Delivery, labels []string, periodOf func(Delivery) period.Period) []arrival {
+	type strand struct {
+		start time.Time
+		label string
+	}
+	byStart, loads := map[time.Time]arrival{}, map[strand][]int64{}
+	for i, d := range deliveries {
+		p := periodOf(d)
+		a, key := byStart[p.Start], strand{p.Start, labels[i]}
+		if !d.Corrects && len(loads[key]) < ManyDeliveries && !slices.Contains(loads[key], d.Load) {
+			loads[key] = append(loads[key], d.Load)
+		}
+		byStart[p.Start] = arrival{p, a.rows + d.Rows, max(a.pieces, len(loads[key]), d.Of), d.Load}
+	}
+	return slices.SortedFunc(maps.Values(byStart), func(a, b arrival) int { return a.period.Start.Compare(b.period.Start) })
+}
+
+// comesInPieces judges the last of some periods: by many deliveries of it or of the one before, or by several of two of the last three.
+func comesInPieces(arrivals []arrival) bool {
+	several := 0
+	for back := 0; back < min(3, len(arrivals)); back++ {
+		pieces := arrivals[len(arrivals)-1-back].pieces
+		if pieces >= ManyDeliveries && back < 2 {
+			return true
+		} else if pieces > 1 {
+			several++
+		}
+	}
+	return several >= 2
+}
+
+// openPeriods finds the periods to which sites may still add. Offset is that of the job's zone.
+type openPeriods struct {
+	*Calendar
+	offset time.Duration
+}
+
+// shown leaves out of a site's periods those that only a wrong clock may have given: any that has not begun anywhere, and a last one
+// with a single row after one that came in pieces.
+func (o openPeriods) shown(arrivals []arrival) []arrival {
+	for len(arrivals) > 1 && arrivals[len(arrivals)-1].period.Start.After(o.now.Add(farthestZone)) {
+		arrivals = arrivals[:len(arrivals)-1]
+	}
+	if last := len(arrivals) - 1; last > 0 && arrivals[last].rows < witnesses && arrivals[last-1].pieces >= ManyDeliveries {
+		return arrivals[:last]
+	}
+	return arrivals
+}
+
+// openAt gives the time in which a site may still deliver rows, though it has some of that date. It is empty if there is none.
+func (o openPeriods) openAt(site history) (open period.Period) {
+	dates, parts := o.shown(site.dates), o.shown(site.parts)
+	if len(dates) == 0 {
+		return open
+	}
+	date, last := dates[len(dates)-1].period, parts[len(parts)-1].period
+	saysSo := site.Through.After(date.Start) && site.Through.Before(date.End)
+	switch {
+	case saysSo:
+		open.Start = site.Through
+	case comesInPieces(parts), o.mayBeAStream(site, parts):
+		open.Start = last.Start
+	case comesInPieces(dates):
+		open.Start = last.End
+	default:
+		return open
+	}
+	open.End = later(date.End, site.parts[len(site.parts)-1].period.End)
+	if open.End.After(o.now.Add(farthestZone + day)) {
+		open.End = date.End
+	}
+	return open
+}
+
+// mayBeAStream is for a site whose newest period came together with the one before, as in a first listing, which shows nothing of
+// how it delivers. That is taken for piece by piece if another site has rows of a day that is not over, which only a stream has.
+func (o openPeriods) mayBeAStream(site history, parts []arrival) bool {
+	last := len(parts) - 1
+	return site.ByRowTime && last > 0 && parts[last].load == parts[last-1].load && slices.ContainsFunc(o.sites, func(other history) bool {
+		return other.Name != site.Name && other.ByRowTime && other.activeIn(later(parts[last].period.End, o.now.Truncate(day)), o.now)
+	})
+}
+
+// neededOf lists the open periods that a job waits for. One with an upper bound waits for a day even before it is over, since the site's
+// may end sooner than UTC's. One without asks for what has come, and waits only for a stream that has lately fallen behind.
+func (o openPeriods) neededOf(site history, n need) (needed []period.Period) {
+	open, over, dates := o.openAt(site), o.overBy(site, o.offset), o.shown(site.dates)
+	isRecentStream := len(dates) > 1 && dates[len(dates)-2].pieces > 1 && o.now.Sub(open.End) < lately
+	if !open.End.After(open.Start) || !n.bounded && !isRecentStream {
+		return nil
+	}
+	for _, l := range o.layouts {
+		for _, periods := range [][]period.Period{l.loaded, l.unloaded} {
+			needed = append(needed, keep(periods, func(p period.Period) bool {
+				isDue := !p.End.After(over) || n.bounded && lengthOf(p) == day
+				return overlapping(open)(p) && site.hasLayout(l) && isDue && n.filter.passes(p) && !site.hasSealed(p)
+			})...)
+		}
+	}
+	return needed
+}
+
+// hasLayout reports whether the site's newest partition is named in that way.
+func (h history) hasLayout(l layout) bool {
+	return shapeOf(h.parts[len(h.parts)-1].period) == shapeOf(l.like)
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,52 @@
+package tabledb
+
+// This file tells package await in how many pieces a site's partitions came.
+
+import (
+	"slices"
+	"strings"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/await"
+)
+
+// deliveryOf goes by the load that first brought the rows, so a move or a heal is no further delivery.
+func deliveryOf(load Load, p Partition) await.Delivery {
+	return await.Delivery{Partition: p.Name, Load: load.FirstVersion(), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
+}
+
+// withDeliveries gives a listing's partitions their counts. One that is listed anew, as after a compaction, keeps the count that it had.
+func (l Listing) withDeliveries(partitions []Partition, h History) []Partition {
+	before := map[string][]int{}
+	for _, old := range h.Latest().Loads {
+		for _, name := range l.Retired[old.ID] {
+			if i, found := findPartition(old.Partitions, name); found {
+				before[name] = append(before[name], old.Partitions[i].Deliveries)
+			}
+		}
+	}
+	partitions = slices.Clone(partitions)
+	for i, p := range partitions {
+		if n := slices.Max(append(before[p.Name], len(before[p.Name]), l.Deliveries[p.Name])); n > 1 {
+			partitions[i].Deliveries = min(n, await.ManyDeliveries)
+		}
+	}
+	return partitions
+}
+
+// RangedColumn gives ts for a partition such as Iceberg's ts_day=2027-01-04, which is a range of that column's values.
+func RangedColumn(columns []piece.Column, partition string) string {
+	typeOf := func(name string) string {
+		if i := slices.IndexFunc(columns, func(c piece.Column) bool { return strings.EqualFold(c.Name, name) }); i >= 0 {
+			return columns[i].Type
+		}
+		return ""
+	}
+	for term := range strings.SplitSeq(partition, "/") {
+		field, _, _ := strings.Cut(term, "=")
+		if source := field[:max(0, strings.LastIndex(field, "_"))]; typeOf(field) == "" && piece.IsTimeType(typeOf(source)) {
+			return source
+		}
+	}
+	return ""
+}

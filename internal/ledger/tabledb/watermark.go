@@ -1,0 +1,79 @@
+package tabledb
+
+// This file records how far each site has delivered a table. Package await decides what follows from that.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+)
+
+// farthestThrough lets a site that has closed for the day, in any time zone, vouch for the rest of it. A mistyped year would release every job for good.
+const farthestThrough = 2 * wholeDay
+
+// A Watermark says how to tell up to which time each site has delivered a table's rows.
+type Watermark struct {
+	// Column holds each row's time. It is empty if none has been declared.
+	Column string `cbor:"1,keyasint,omitempty"`
+	// ByRows says that rows come in the order of their times, give or take Lateness. Otherwise each site must state its watermark.
+	ByRows   bool          `cbor:"2,keyasint,omitempty"`
+	Lateness time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// WaitsByPartitions reports whether the names of the table's partitions decide which sites are late.
+func (d Declaration) WaitsByPartitions() bool { return !d.Irregular && d.Watermark.Column == "" }
+
+// Watermarks records what sites say of theirs.
+type Watermarks struct{ Ledger *Ledger }
+
+// State records that a site has delivered every row whose time is before through. Unlike a seal, that shuts out no load.
+// An earlier time than the last changes nothing, so an old night's script may run again.
+func (w Watermarks) State(ctx context.Context, table string, site piece.Site, through time.Time) error {
+	if through.Sub(w.Ledger.Latest()) > farthestThrough {
+		return fmt.Errorf("%w: %s is more than two days ahead; give a time that has come, or seal the dates that will have no rows", core.ErrInvalid, through.Format(time.DateTime))
+	}
+	return w.Ledger.update(ctx, func(t *Txn) error {
+		h, err := t.PeekHistory(TableID(table))
+		if err != nil {
+			return err
+		}
+		if err := checkFeeds(h, table, site); err != nil || !through.After(h.Through[site]) {
+			return err
+		}
+		h.Through = withThrough(h.Through, site, through.UTC())
+		t.Guard(VersionPrefix+h.Id, h.Version)
+		t.extend(h.Head)
+		return nil
+	})
+}
+
+// withThrough copies the times, with another for one site. Zero leaves that site out.
+func withThrough(all map[piece.Site]time.Time, site piece.Site, through time.Time) map[piece.Site]time.Time {
+	all = maps.Collect(maps.All(all))
+	if all[site] = through; through.IsZero() {
+		delete(all, site)
+	}
+	return all
+}
+
+// StatedThrough is the latest time before which a site, or the writer of its Iceberg table, has said that it has delivered everything.
+func StatedThrough(t Table, site piece.Site) time.Time {
+	return slices.MaxFunc([]time.Time{t.Through[site], writersThrough(t, site)}, time.Time.Compare)
+}
+
+func writersThrough(t Table, site piece.Site) time.Time {
+	if at, _ := t.Attachment(site); at.Snapshot != nil {
+		return at.Snapshot.Through.UTC()
+	}
+	return time.Time{}
+}
+
+// IsVouchedFor reports whether a watermark may say that a site's dates are whole, whatever partitions it has.
+func IsVouchedFor(t Table, site piece.Site) bool {
+	return t.Watermark.Column != "" || !t.Through[site].IsZero()
+}
