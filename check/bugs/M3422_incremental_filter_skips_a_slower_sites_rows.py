@@ -70,6 +70,6 @@ with plain("a/1", "b/1") as c:
     expect("a seal, and a stated time", 7, f"WHERE day = '{midnight.date()}'")
     assert c.run("load", "t", "--through", "2199-01-01", site="b")[0] and c.run("load", "t", "--through", "soon", site="b")[0] == 2
 
-    c.must("drop", "--table", "t", "--site", "b", "--partition", f"day={day}", "--yes")
+    c.must("drop", "--table", "t", "--site", "b", "--partition", f"day={day}")
     expect("a day that one site has dropped", None, f"WHERE day = '{day}'")
 verdict(not wrong, "; ".join(wrong))

@@ -5,6 +5,7 @@ package await
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -21,9 +22,10 @@ const (
 // A Delivery is what one load, or one listing of attached files, brought to a partition.
 type Delivery struct {
 	Partition string
-	// Load is the same for what came together.
-	Load int64
-	Rows int64
+	// Load is the same for what came together, and higher for what came later.
+	Load    int64
+	Arrived time.Time
+	Rows    int64
 	// Of counts the partition's deliveries so far, if a listing has found several.
 	Of int
 	// Corrects says that it took the place of other rows, and so is no further piece.
@@ -73,36 +75,37 @@ func recurringLabels(deliveries []Delivery, periods map[string]period.Period, co
 	return labels
 }
 
-func sumUp(deliveries []Delivery, labels []string, periodOf func(Delivery) period.Period) []arrival {
-	type strand struct {
-		start time.Time
-		label string
-	}
-	byStart, loads := map[time.Time]arrival{}, map[strand][]int64{}
+// sumUp counts only the pieces that came while a period was the site's newest. A nightly load may bring stragglers of the days before.
+func sumUp(deliveries []Delivery, labels []string, periodOf func(Delivery) period.Period) (arrivals []arrival) {
+	byStart := map[time.Time][]int{}
 	for i, d := range deliveries {
-		p := periodOf(d)
-		a, key := byStart[p.Start], strand{p.Start, labels[i]}
-		if !d.Corrects && len(loads[key]) < ManyDeliveries && !slices.Contains(loads[key], d.Load) {
-			loads[key] = append(loads[key], d.Load)
-		}
-		byStart[p.Start] = arrival{p, a.rows + d.Rows, max(a.pieces, len(loads[key]), d.Of), d.Load}
+		byStart[periodOf(d).Start] = append(byStart[periodOf(d).Start], i)
 	}
-	return slices.SortedFunc(maps.Values(byStart), func(a, b arrival) int { return a.period.Start.Compare(b.period.Start) })
+	passed := int64(math.MaxInt64) // the first load that showed a later period
+	for _, start := range slices.Backward(slices.SortedFunc(maps.Keys(byStart), time.Time.Compare)) {
+		a, loads, first := arrival{}, map[string][]int64{}, passed
+		for _, i := range byStart[start] {
+			d, own := deliveries[i], loads[labels[i]]
+			if !d.Corrects && d.Load < passed && len(own) < ManyDeliveries && !slices.Contains(own, d.Load) {
+				loads[labels[i]] = append(own, d.Load)
+			}
+			if d.Rows >= witnesses && !start.After(d.Arrived.Add(farthestZone)) {
+				first = min(first, d.Load)
+			}
+			a = arrival{periodOf(d), a.rows + d.Rows, max(a.pieces, len(loads[labels[i]]), d.Of), d.Load}
+		}
+		arrivals, passed = append(arrivals, a), first
+	}
+	slices.Reverse(arrivals)
+	return arrivals
 }
 
-// comesInPieces judges the last of some periods: by many deliveries of it or of the one before, or by several of two of the last three.
+// comesInPieces judges the last of some periods, by itself and by the one before. That one shows it even when the last has had only its first piece.
 func comesInPieces(arrivals []arrival) bool {
-	several := 0
-	for back := 0; back < min(3, len(arrivals)); back++ {
-		pieces := arrivals[len(arrivals)-1-back].pieces
-		if pieces >= ManyDeliveries && back < 2 {
-			return true
-		} else if pieces > 1 {
-			several++
-		}
-	}
-	return several >= 2
+	return slices.ContainsFunc(arrivals[max(0, len(arrivals)-2):], arrival.isInPieces)
 }
+
+func (a arrival) isInPieces() bool { return a.pieces >= ManyDeliveries }
 
 // openPeriods finds the periods to which sites may still add. Offset is that of the job's zone.
 type openPeriods struct {
@@ -116,7 +119,7 @@ func (o openPeriods) shown(arrivals []arrival) []arrival {
 	for len(arrivals) > 1 && arrivals[len(arrivals)-1].period.Start.After(o.now.Add(farthestZone)) {
 		arrivals = arrivals[:len(arrivals)-1]
 	}
-	if last := len(arrivals) - 1; last > 0 && arrivals[last].rows < witnesses && arrivals[last-1].pieces >= ManyDeliveries {
+	if last := len(arrivals) - 1; last > 0 && arrivals[last].rows < witnesses && arrivals[last-1].isInPieces() {
 		return arrivals[:last]
 	}
 	return arrivals
@@ -160,7 +163,7 @@ func (o openPeriods) mayBeAStream(site history, parts []arrival) bool {
 // may end sooner than UTC's. One without asks for what has come, and waits only for a stream that has lately fallen behind.
 func (o openPeriods) neededOf(site history, n need) (needed []period.Period) {
 	open, over, dates := o.openAt(site), o.overBy(site, o.offset), o.shown(site.dates)
-	isRecentStream := len(dates) > 1 && dates[len(dates)-2].pieces > 1 && o.now.Sub(open.End) < lately
+	isRecentStream := len(dates) > 1 && dates[len(dates)-2].isInPieces() && o.now.Sub(open.End) < lately
 	if !open.End.After(open.Start) || !n.bounded && !isRecentStream {
 		return nil
 	}

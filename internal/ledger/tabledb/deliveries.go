@@ -12,22 +12,22 @@ import (
 
 // deliveryOf goes by the load that first brought the rows, so a move or a heal is no further delivery.
 func deliveryOf(load Load, p Partition) await.Delivery {
-	return await.Delivery{Partition: p.Name, Load: load.FirstVersion(), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
+	return await.Delivery{Partition: p.Name, Load: load.FirstVersion(), Arrived: receivedAt(&load), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
 }
 
 // withDeliveries gives a listing's partitions their counts. One that is listed anew, as after a compaction, keeps the count that it had.
 func (l Listing) withDeliveries(partitions []Partition, h History) []Partition {
-	before := map[string][]int{}
+	before := map[string]int{}
 	for _, old := range h.Latest().Loads {
 		for _, name := range l.Retired[old.ID] {
 			if i, found := findPartition(old.Partitions, name); found {
-				before[name] = append(before[name], old.Partitions[i].Deliveries)
+				before[name] = max(before[name], old.Partitions[i].Deliveries)
 			}
 		}
 	}
 	partitions = slices.Clone(partitions)
 	for i, p := range partitions {
-		if n := slices.Max(append(before[p.Name], len(before[p.Name]), l.Deliveries[p.Name])); n > 1 {
+		if n := max(before[p.Name], l.Deliveries[p.Name]); n > 1 {
 			partitions[i].Deliveries = min(n, await.ManyDeliveries)
 		}
 	}

@@ -93,7 +93,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 		for _, f := range fresh {
 			l.Splits = append(l.Splits, found.splits[f.source().ID])
 		}
-		l.Deliveries = found.deliveries.counts()
+		l.Deliveries = found.deliveries.counts(time.Now())
 		if at, err = l.recordSnapshot(ctx, q.Table, l.Attachment, snapshot, found.added); err != nil {
 			return Answer{}, err
 		}
@@ -214,11 +214,7 @@ func (f *finder) add(ctx context.Context, from lake.File) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listed = append(f.listed, file{File: origin.File{Name: from.Name, Version: split.Hash.String(), Size: from.Size}, Partition: from.Partition})
-	if from.Commit != 0 {
-		f.deliveries.addCommit(from.Partition, from.Commit)
-	} else {
-		f.deliveries.addTime(from.Partition, time.UnixMilli(from.Added))
-	}
+	f.deliveries.add(from.Partition, writing{from.Commit, from.Added})
 	if !f.known[id] {
 		f.splits[id] = split
 	}
