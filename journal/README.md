@@ -93,6 +93,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Where data may go](permit.md): one function, asked by all that choose a site
 - [Residency as a constraint on the matching](residency-placement.md): column lineage, regions for each stage, and hash buckets for restricted keys
 - [Late sites](late-sites.md): a site is late by its own partitions and not by a clock; loads that never stopped starved the pin
+- [Watermarks](watermarks.md): a date that comes piece by piece stays open; a declared table goes by each site's second latest row, and by what it states
 - [Declare the night's date](two-dates.md): a site owes both of two dates until one is declared, and a pattern of a time names every date; four places where the first design was wrong
 - [A job that reads its own last output](own-output.md): refused nights keep their turns, and a warning of a missing day ends with the run that adds it
 - [The short way](short-way.md): a small job in four round trips, by working beside its first write and putting its checks into guards

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/decide/await"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
@@ -174,7 +175,9 @@ func TestLoadsIntoTodayCostAJobThatWaitsForYesterdayNothing(t *testing.T) {
 	t.Parallel()
 	d := newDiary(t)
 	d.add("b", 0, 0)
-	d.add("b", 0, 1)
+	for range await.ManyDeliveries { // up to here a batch may change the verdict, since it shows that the hour comes piece by piece
+		d.add("b", 0, 1)
+	}
 	g := d.gate(0, "SELECT sum(v) FROM logs WHERE day = '"+daysAgo(1)+"'")
 	g.members = someSites{}
 	looks := 0

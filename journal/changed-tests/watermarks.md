@@ -1,0 +1,6 @@
+# A partition's third batch may change a verdict
+
+`TestLoadsIntoTodayCostAJobThatWaitsForYesterdayNothing` loaded one batch into an hour, and then wanted ten more to wake no job. The second and third batches now do, since they show that the hour comes piece by piece.
+The test loads three batches first. The ten that follow must still cost nothing, and the counts that it wants are the same.
+
+`check/bugs/plain.py` knows three more reasons for which a job waits. No reproduction's expectation changed.
