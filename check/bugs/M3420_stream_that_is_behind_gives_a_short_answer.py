@@ -3,7 +3,8 @@
 With no declaration a job may wait, but must never finish without rows that are still to come. With a watermark, every job on whole
 data must finish by itself: first by the rows that the streams go on to bring, and then by what their snapshots state.
 """
-import json, warnings
+import json
+import warnings
 from datetime import UTC, datetime, time, timedelta
 
 import pyarrow
