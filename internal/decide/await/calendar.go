@@ -51,6 +51,8 @@ type Site struct {
 	Sealed []string
 	// Through is the time before which it has said that it has delivered everything, or zero.
 	Through time.Time
+	// WriterStates says that Through is renewed with each commit, so that all after it is still open.
+	WriterStates bool
 	// Deliveries say how its rows came. Of many into one partition, the first ManyDeliveries are enough.
 	Deliveries []Delivery
 	// ByRowTime says that its partitions are ranges of a time in the rows, as an Iceberg table's may be.

@@ -132,7 +132,8 @@ func (o openPeriods) openAt(site history) (open period.Period) {
 		return open
 	}
 	date, last := dates[len(dates)-1].period, parts[len(parts)-1].period
-	saysSo := site.Through.After(date.Start) && site.Through.Before(date.End)
+	// A writer that has said nothing for so long has been replaced by one that never does.
+	saysSo := site.Through.Before(date.End) && (site.Through.After(date.Start) || site.WriterStates && date.Start.Sub(site.Through) < lately)
 	switch {
 	case saysSo:
 		open.Start = site.Through

@@ -36,6 +36,8 @@ func TestADateThatComesPieceByPieceStaysOpen(t *testing.T) {
 		site.Through = time.Date(2027, 1, 4, hour, 0, 0, 0, time.UTC)
 		return site
 	}
+	lagging := through(inLoads(d3, d4, d5), 12)
+	lagging.WriterStates = true
 	oneWrongRow := inLoads(d4, d4, d4, d5)
 	oneWrongRow.Deliveries[3].Rows = 1
 	morning := hours("2027-01-04", 0, 21)
@@ -47,6 +49,7 @@ func TestADateThatComesPieceByPieceStaysOpen(t *testing.T) {
 		{"rows of a year to come say so", atOnce, inLoads(d4+" day=2028-01-04", d4, d4), open4},
 		{"it says that the day is whole", atOnce, through(inLoads(d4, d4, d4), 24), map[string]string{on4: ""}},
 		{"it says that it is not", atOnce, through(atOnce, 12), open4},
+		{"its writer says so, despite later rows", atOnce, lagging, open4},
 		{"it said so last night", atOnce, through(atOnce, 0), map[string]string{on4: ""}},
 		{"a forgotten file", atOnce, inLoads(d3, d3, d4, d4), map[string]string{on4: ""}},
 		{"each night brings stragglers", atOnce, inLoads(d3, d3, d3+" "+d4, d3), map[string]string{on4: ""}},

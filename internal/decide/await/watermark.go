@@ -4,6 +4,8 @@ package await
 // declared to have watermarks goes by those alone, and by nothing else in this package. See journal/watermarks.md.
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +22,7 @@ type Stream struct {
 	Stated time.Time
 	Sealed []period.Period
 	// Newest is its latest partition, if those have dates; see NewestOf.
-	Newest period.Period
+	Newest Dated
 	// ByRows says that its rows come in the order of their times, give or take Lateness.
 	ByRows   bool
 	Lateness time.Duration
@@ -72,16 +74,32 @@ func (s Stream) byRows() time.Time {
 	return mark
 }
 
-// shownBy goes by the second latest row, and by none that arrived before its own time. Rows never close the newest
-// partition, since its date may be by a clock that is behind theirs.
+// shownBy is the watermark that some rows give. The partitions' date may be by a clock that is behind the rows', as a local date is
+// beside times in UTC. So rows never close the newest partition and, if they were past its start before it came, the lateness counts from its first rows.
 func (s Stream) shownBy(rows []Sighting) time.Time {
+	mark := s.reachedBy(rows, math.MaxInt64)
+	if mark.IsZero() {
+		return mark
+	}
+	mark, open := mark.Add(-s.Lateness), s.Newest.End
+	if s.reachedBy(rows, s.Newest.Version-1).After(s.Newest.Start) && mark.Before(s.reachedBy(rows, s.Newest.Version)) {
+		open = s.Newest.Start
+	}
+	if last := open.Add(-time.Minute); !open.IsZero() && mark.After(last) {
+		return last
+	}
+	return mark
+}
+
+// reachedBy gives the time of a version's second latest row, or zero. It passes over any that arrived before its own time.
+func (s Stream) reachedBy(rows []Sighting, version int64) time.Time {
 	ahead := clockSkew
 	if s.Local {
 		ahead += farthestZone
 	}
 	var times []time.Time
 	for _, row := range rows {
-		if !row.Time.After(row.Arrived.Add(ahead)) {
+		if row.Version <= version && !row.Time.After(row.Arrived.Add(ahead)) {
 			times = append(times, row.Time)
 		}
 	}
@@ -89,19 +107,15 @@ func (s Stream) shownBy(rows []Sighting) time.Time {
 		return time.Time{}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	mark := times[len(times)-witnesses].Add(-s.Lateness)
-	if last := s.Newest.End.Add(-time.Minute); !s.Newest.End.IsZero() && mark.After(last) {
-		return last
-	}
-	return mark
+	return times[len(times)-witnesses]
 }
 
-// NewestOf gives the latest of a site's partitions that a wrong clock does not explain: it had begun somewhere when
-// it arrived, and it has two rows, itself or with later ones. If there is none, it gives the earliest.
-func NewestOf(partitions []Dated) (newest period.Period) {
+// NewestOf gives the load that showed the latest of a site's partitions that a wrong clock does not explain: it had begun
+// somewhere when it arrived, and it has two rows, itself or with later ones. If there is none, it gives the earliest.
+func NewestOf(partitions []Dated) (newest Dated) {
 	rows := int64(0)
-	for _, p := range slices.SortedFunc(slices.Values(partitions), func(a, b Dated) int { return byStart(b.Period, a.Period) }) {
-		if newest = p.Period; !p.Start.After(p.Arrived.Add(farthestZone)) {
+	for _, p := range slices.SortedFunc(slices.Values(partitions), func(a, b Dated) int { return cmp.Or(b.Start.Compare(a.Start), cmp.Compare(a.Version, b.Version)) }) {
+		if newest = p; !p.Start.After(p.Arrived.Add(farthestZone)) {
 			rows += p.Rows
 		}
 		if rows >= witnesses {
@@ -111,11 +125,11 @@ func NewestOf(partitions []Dated) (newest period.Period) {
 	return newest
 }
 
-// Dated is one load's rows of a partition.
+// Dated is one load's rows of a partition. Version is the table's first with them.
 type Dated struct {
 	period.Period
-	Rows    int64
-	Arrived time.Time
+	Rows, Version int64
+	Arrived       time.Time
 }
 
 // Watermarks are those of the sites that feed one table.
@@ -137,8 +151,10 @@ type Mark struct {
 // Add adds a site whose name sorts after the others'.
 func (w *Watermarks) Add(site piece.Site, s Stream) {
 	w.Sites = append(w.Sites, Mark{site, s.Watermark().Truncate(time.Minute)})
-	isAlike := func(like period.Period) bool { return shapeOf(like) == shapeOf(s.Newest) && like.SpellsAlike(s.Newest) }
+	isAlike := func(like period.Period) bool {
+		return shapeOf(like) == shapeOf(s.Newest.Period) && like.SpellsAlike(s.Newest.Period)
+	}
 	if s.Newest.Name != "" && !slices.ContainsFunc(w.Layouts, isAlike) {
-		w.Layouts = append(w.Layouts, s.Newest)
+		w.Layouts = append(w.Layouts, s.Newest.Period)
 	}
 }

@@ -105,7 +105,7 @@ func HistoriesOf(table Table) []await.Site {
 		site.Sealed = append(site.Sealed, seal.Partition)
 	}
 	for i := range sites {
-		sites[i].Through = StatedThrough(table, sites[i].Name)
+		sites[i].Through, sites[i].WriterStates = StatedThrough(table, sites[i].Name), !writersThrough(table, sites[i].Name).IsZero()
 	}
 	for name, partition := range table.Retention.Began {
 		if site := at(name); len(site.Loaded)+len(site.Empty) > 0 {

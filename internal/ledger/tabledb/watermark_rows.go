@@ -108,7 +108,7 @@ func sealedPeriods(t Table, site piece.Site) (sealed []period.Period) {
 }
 
 // newestPartition is zero for partitions that are named after an instant, such as the start of an export, since those bound no rows.
-func newestPartition(t Table, site piece.Site, dates period.Columns) period.Period {
+func newestPartition(t Table, site piece.Site, dates period.Columns) await.Dated {
 	var dated []await.Dated
 	known := map[string]period.Period{}
 	for _, load := range typicalLoads(t) {
@@ -120,7 +120,7 @@ func newestPartition(t Table, site piece.Site, dates period.Columns) period.Peri
 				known[part.Name] = p
 			}
 			if part.Rows > 0 && p.End.Sub(p.Start) >= time.Minute {
-				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Arrived: receivedAt(&load)})
+				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Version: load.FirstVersion(), Arrived: receivedAt(&load)})
 			}
 		}
 	}

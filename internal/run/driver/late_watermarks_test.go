@@ -167,3 +167,17 @@ func TestALoadDoesNotMoveTheWatermarkPastOneThatIsUnderWay(t *testing.T) {
 		}
 	}
 }
+
+func TestALocalDateBesideTimesInUTCIsGivenItsLateness(t *testing.T) {
+	s := &streams{table: tabledb.Table{Name: "t", Columns: []piece.Column{{Name: "ts", Type: "TIMESTAMP"}}}}
+	s.table.Watermark = tabledb.Watermark{Column: "ts", ByRows: true, Lateness: 15 * time.Minute}
+	midnight := streamsNow.Truncate(24 * time.Hour).Add(-24 * time.Hour)
+	for minute := -10; minute <= 20; minute += 5 {
+		local := midnight.Add(time.Duration(minute) * time.Minute)
+		s.load("a", slices.Repeat([]time.Time{local.Add(8 * time.Hour)}, 2))
+		s.table.Loads[len(s.table.Loads)-1].Partitions[0].Name = local.Format("day=2006-01-02")
+		if mark := tabledb.WatermarksOf(s.table).Sites[0].Time; mark.Before(midnight) != (minute < 15) {
+			t.Errorf("%d minutes after its own midnight, the site's watermark is %v", minute, mark)
+		}
+	}
+}
