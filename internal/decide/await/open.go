@@ -89,7 +89,7 @@ func sumUp(deliveries []Delivery, labels []string, periodOf func(Delivery) perio
 			if !d.Corrects && d.Load < passed && len(own) < ManyDeliveries && !slices.Contains(own, d.Load) {
 				loads[labels[i]] = append(own, d.Load)
 			}
-			if d.Rows >= witnesses && !start.After(d.Arrived.Add(farthestZone)) {
+			if !start.After(d.Arrived.Add(farthestZone)) {
 				first = min(first, d.Load)
 			}
 			a = arrival{periodOf(d), a.rows + d.Rows, max(a.pieces, len(loads[labels[i]]), d.Of), d.Load}
