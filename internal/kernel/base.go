@@ -141,7 +141,7 @@ func (m *baseMaker) addSlices(i int, to *sorter) error {
 		if run.Parts < 0 || run.Parts > len(paths) {
 			return errorf(Input, "a task lacks some of %d parts of slices", run.Parts)
 		}
-		s, query, err := m.slicedRows(i, paths[:run.Parts], run.Stored, to.form)
+		s, query, err := m.slicedRows(i, paths[:run.Parts], run, to.form)
 		if err != nil {
 			return err
 		}
@@ -154,12 +154,12 @@ func (m *baseMaker) addSlices(i int, to *sorter) error {
 }
 
 // slicedRows is a query for what a side makes of some parts. It maps them if they hold the table's rows.
-func (m *baseMaker) slicedRows(i int, paths []string, stored piece.Stored, f form) (s *scope, query string, err error) {
+func (m *baseMaker) slicedRows(i int, paths []string, run piece.StoredRun, f form) (s *scope, query string, err error) {
 	side := &m.task.Stage.Sides[i]
 	if paths, err = m.admit(paths); err != nil {
 		return nil, "", err
 	}
-	if stored == nil {
+	if run.Stored == nil {
 		query, err = m.sliceRows(paths, side, f, m.task.Keys)
 		return &scope{engine: m.engine}, query, err
 	}
@@ -169,7 +169,7 @@ func (m *baseMaker) slicedRows(i int, paths []string, stored piece.Stored, f for
 			return nil, "", err
 		}
 	}
-	rows, err := m.readCopy(paths, stored, side.Scan.Columns)
+	rows, err := m.readCopy(paths, run.Stored, run.Mask, side.Scan.Columns)
 	if err != nil {
 		return nil, "", err
 	}

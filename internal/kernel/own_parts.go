@@ -36,11 +36,11 @@ func (e *engine) scanCopy(t *Task, columns []piece.Column) (string, error) {
 		return "", err
 	}
 	e.reads.begin(parts)
-	return e.readCopy(parts, t.Stored, columns)
+	return e.readCopy(parts, t.Stored, t.Mask, columns)
 }
 
 // readCopy is a query for a scan's columns, from admitted parts that hold its table's rows under other names.
-func (e *engine) readCopy(parts []string, names piece.Stored, columns []piece.Column) (string, error) {
+func (e *engine) readCopy(parts []string, names piece.Stored, mask *piece.Mask, columns []piece.Column) (string, error) {
 	if len(names) != len(columns) {
 		return "", errorf(Input, "a copy names %d columns for a scan of %d", len(names), len(columns))
 	}
@@ -52,7 +52,8 @@ func (e *engine) readCopy(parts []string, names piece.Stored, columns []piece.Co
 		}
 		return value + " AS " + sqltext.Name(c.Name)
 	})
-	return "SELECT " + renamed + " FROM (" + e.readFields(parts, stored, nil) + ")", nil
+	rows := masked(mask, stored, func(columns []piece.Column) string { return e.readFields(parts, columns, nil) })
+	return "SELECT " + renamed + " FROM (" + rows + ")", nil
 }
 
 // sliceRows is a query for streamKeyed, with at least those rows of some slices' parts whose keys lie in the range.

@@ -52,6 +52,7 @@ func (l *Ledger) catalogTable(ctx context.Context, pin tabledb.Pin, catalog cata
 		return tabledb.Table{}, err
 	}
 	table := tabledb.Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), Reading: r}
+	table.DividedBy = map[piece.Owner]string{r.Attempt: m.DividedBy}
 	readAt := r.Chooser()
 	for _, part := range m.Parts {
 		if part.Rows == 0 {

@@ -26,6 +26,8 @@ type Segment struct {
 	FileRows   int64           `cbor:"3,keyasint"`
 	Bounds     []piece.Stats   `cbor:"4,keyasint,omitempty"`
 	Partitions []PartitionRows `cbor:"5,keyasint"`
+	// DividedBy is that manifest's.
+	DividedBy string `cbor:"6,keyasint,omitempty"`
 }
 
 // PartitionRows counts a segment's rows of one partition.

@@ -202,11 +202,12 @@ func (l Located) Partial() []tabledb.Shortfall {
 // pinned gives each site's segments as one load.
 func (s *TableSnapshot) pinned(name string, pin *tabledb.SegmentPin) tabledb.Table {
 	table := s.Outline(name)
-	table.Reading.Segments = pin
+	table.Reading.Segments, table.DividedBy = pin, map[piece.Owner]string{}
 	for _, site := range slices.Sorted(maps.Keys(pin.Runs)) {
 		load := tabledb.Load{ID: piece.Owner("segments-" + site), Site: site, OfSegments: true}
 		for _, i := range pin.Places(site) {
 			segment := s.Segments[i]
+			table.DividedBy[segment.Attempt] = segment.DividedBy
 			load.Parts = append(load.Parts, piece.Split{
 				File: segment.File, Rows: segment.FileRows, Stats: segment.Bounds, Owner: segment.Attempt, Mask: segment.mask(s.PartitionBy).OrNil(),
 			})

@@ -45,6 +45,8 @@ type Query struct {
 	User string
 	// MakesTable is set if the output is to be a created table, which must answer as DuckDB's would.
 	MakesTable bool
+	// PartitionBy names the columns by which the table that it makes or writes to is partitioned.
+	PartitionBy []string
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the

@@ -82,6 +82,9 @@ var ruleTests = map[string]ruleTest{
 	"window-by-ranges":    {nearMiss: "SELECT id, lag(nullif(item, 3) IGNORE NULLS) OVER (ORDER BY id) FROM orders"},
 	"rank-limit-pushdown": {nearMiss: "SELECT item, id FROM orders QUALIFY row_number(ORDER BY note) OVER (PARTITION BY item ORDER BY id DESC ROWS 5 PRECEDING) <= 2"},
 	"limit-pushdown":      {nearMiss: "SELECT id FROM orders ORDER BY note OFFSET 29995"},
+
+	"divided-output": {nearMiss: "SELECT shelf + 1, note FROM orders WHERE price > 10", copied: "shelf"},
+	"rows-at-home":   {nearMiss: "SELECT DISTINCT id, note FROM orders WHERE price > 10"},
 }
 
 // TestRules shows of each rule that it applies to its example and not to its near miss, that both

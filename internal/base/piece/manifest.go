@@ -20,6 +20,9 @@ type Manifest struct {
 	Columns []Column `cbor:"Columns"`
 	Shares  int      `cbor:"Shares"`
 	Parts   []Part   `cbor:"Parts"`
+	// DividedBy names the column whose values, in ascending order, lead the parts' ranges. It is empty if none does.
+	// It is a hint: a job that groups or joins by that column sends less, and no row depends on it.
+	DividedBy string `cbor:"DividedBy,omitempty"`
 	// Detail is the driver's account of where each group went and why, for people. It may be empty.
 	Detail []byte `cbor:"Detail,omitempty"`
 	// Witnesses are the nodes on whose word the sites confirmed their files. They matter only to the write that publishes.

@@ -52,4 +52,5 @@ type Stored []string
 type StoredRun struct {
 	Parts  int
 	Stored Stored `cbor:",omitempty"`
+	Mask   *Mask  `cbor:",omitempty"` // if they are segments of a SQL table
 }

@@ -54,6 +54,8 @@ type Stage struct {
 	// KeyColumns has, for each term of each side that scans, the table's column whose values the term holds unchanged.
 	// A term that is computed or cast has an empty name. Like the guesses it is not in the ID, and no row depends on it.
 	KeyColumns [][]string `json:",omitempty"`
+	// DividedBy is the Manifest's, in a job's last stage. It is not in the ID either.
+	DividedBy string `json:",omitempty"`
 }
 
 // KeyColumnsOf gives one side's KeyColumns.

@@ -48,6 +48,8 @@ type Resolve struct {
 	// Whoever answers sets one of these: the parts of each of the feed's slices, or the slices that cannot be looked up.
 	Parts  [][]piece.Part
 	Unread []piece.Owner
+	// Masks has those of the Parts that are segments of a SQL table, by their places. It may end early.
+	Masks [][]*piece.Mask
 }
 
 // A Lead holds one site's state.

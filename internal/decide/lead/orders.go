@@ -207,7 +207,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 		st.lacks = &order.Lacks{Records: r.Unread}
 		clear(st.plans) // an unpack may be waiting for them
 	default:
-		if err := st.takeSlices(r.Parts); err != nil {
+		if err := st.takeSlices(r.Parts, r.Masks); err != nil {
 			st.refusal = a.failForBug(st, "the slices", err)
 			return
 		}

@@ -50,7 +50,7 @@ func (st *Stage) against(group int, picks func(bit int, part slicePart) bool) (_
 			}
 			if part.Rows > 0 && part.reader != order.NoReader && picks(bit, part) {
 				s.Parts[bit/8] |= 1 << (bit % 8)
-				s.Runs[side], files = withPart(s.Runs[side], part.stored), append(files, part.File)
+				s.Runs[side], files = withPart(s.Runs[side], part), append(files, part.File)
 			}
 			bit++
 		}
@@ -74,9 +74,9 @@ func (st *Stage) wholesFor(s *Sliced) (stages []piece.ID) {
 	return stages
 }
 
-func withPart(runs []piece.StoredRun, stored piece.Stored) []piece.StoredRun {
-	if len(runs) == 0 || !slices.Equal(runs[len(runs)-1].Stored, stored) {
-		runs = append(runs, piece.StoredRun{Stored: stored})
+func withPart(runs []piece.StoredRun, part slicePart) []piece.StoredRun {
+	if n := len(runs); n == 0 || part.compareReading(slicePart{stored: runs[n-1].Stored, mask: runs[n-1].Mask}) != 0 {
+		runs = append(runs, piece.StoredRun{Stored: part.stored, Mask: part.mask})
 	}
 	runs[len(runs)-1].Parts++
 	return runs

@@ -21,13 +21,20 @@ type slicePart struct {
 	owner  piece.Owner
 	reader int // a share
 	stored piece.Stored
+	mask   *piece.Mask
+}
+
+// compareReading is 0 for parts that one task can read.
+func (p slicePart) compareReading(q slicePart) int {
+	return cmp.Or(slices.Compare(p.stored, q.stored), p.mask.Compare(q.mask))
 }
 
 // reading is what a stage knows of its feed's slices.
 type reading struct {
 	// sliced has, by side, all their parts in the feed's order, wherever they are read. It is nil until they have been looked up.
-	sliced [][]slicePart
-	own    [][]slicePart // by side, those that this site reads
+	sliced   [][]slicePart
+	own      [][]slicePart // by side, those that this site reads
+	ownBytes int64         // of those, once they are in batches
 	// located says that the catalog has all of them that the site holds. Only the last stage needs that.
 	located bool
 	// reader is the feed's stage with sides that map those.
@@ -37,7 +44,7 @@ type reading struct {
 }
 
 // takeSlices takes the parts of each of the feed's slices.
-func (st *Stage) takeSlices(bySlice [][]piece.Part) error {
+func (st *Stage) takeSlices(bySlice [][]piece.Part, masks [][]*piece.Mask) error {
 	if len(bySlice) != len(st.feed.Slices) {
 		return fmt.Errorf("%d of %d slices were looked up", len(bySlice), len(st.feed.Slices))
 	}
@@ -51,7 +58,10 @@ func (st *Stage) takeSlices(bySlice [][]piece.Part) error {
 			return fmt.Errorf("slice %s has %d parts, and not %d", read.Attempt, len(bySlice[i]), len(read.Readers))
 		}
 		for p, part := range bySlice[i] {
-			one := slicePart{part, read.Attempt, int(read.Readers[p]), read.Stored}
+			one := slicePart{part, read.Attempt, int(read.Readers[p]), read.Stored, nil}
+			if i < len(masks) && p < len(masks[i]) {
+				one.mask = masks[i][p]
+			}
 			if sliced[read.Side] = append(sliced[read.Side], one); one.reader == st.share {
 				own[read.Side] = append(own[read.Side], one)
 			}
@@ -64,7 +74,7 @@ func (st *Stage) takeSlices(bySlice [][]piece.Part) error {
 		}
 		// A batch then has few keys, so each combine finds its band in few files.
 		slices.SortStableFunc(parts, func(a, b slicePart) int {
-			return cmp.Or(slices.Compare(a.stored, b.stored), bytes.Compare(a.Range.From, b.Range.From))
+			return cmp.Or(a.compareReading(b), bytes.Compare(a.Range.From, b.Range.From))
 		})
 		reader.Sides[s] = slicing.ReadSide(spec, s)
 	}
@@ -92,12 +102,12 @@ func (st *Stage) batchSlices() {
 		}
 		var batchFor func(rows int64) *batch
 		for i, part := range parts {
-			if i == 0 || !slices.Equal(part.stored, parts[i-1].stored) {
+			if i == 0 || part.compareReading(parts[i-1]) != 0 {
 				batchFor = st.batcher(side, rows)
 			}
 			b := batchFor(weight(part.split()))
-			b.splits, b.slices, b.stored = append(b.splits, part.File), append(b.slices, part.owner), part.stored
-			st.stored += part.Size
+			b.splits, b.slices, b.stored, b.mask = append(b.splits, part.File), append(b.slices, part.owner), part.stored, part.mask
+			st.stored, st.ownBytes = st.stored+part.Size, st.ownBytes+part.Size
 		}
 	}
 }

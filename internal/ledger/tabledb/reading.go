@@ -76,8 +76,8 @@ func (p *SegmentPin) Places(site piece.Site) (places []int) {
 	return places
 }
 
-// scanSegments is Lists.Scan for such a load. The pin has what any of the job's scans may need.
-func scanSegments(ctx context.Context, load Load, filter Filter) (kept []piece.Split, _ error) {
+// ScanSegments is Lists.Scan for such a load. The pin has what any of the job's scans may need.
+func ScanSegments(ctx context.Context, load Load, filter Filter) (kept []piece.Split, _ error) {
 	verdicts, err := filter.Judge(ctx, load.Parts)
 	for i, verdict := range verdicts {
 		if split := load.Parts[i]; !verdict.Skip {

@@ -111,7 +111,7 @@ const (
 // Retry may be called several times at once.
 func (ls Lists) Scan(ctx context.Context, loads []Load, filter Filter, retry func(context.Context, *ListError) bool) ([]piece.Split, error) {
 	if len(loads) == 1 && loads[0].OfSegments {
-		return scanSegments(ctx, loads[0], filter)
+		return ScanSegments(ctx, loads[0], filter)
 	}
 	loads, err := Skip(ctx, loads, filter)
 	s := scan{Lists: ls, filter: filter, columns: append([]string{}, filter.Columns()...), retry: retry}

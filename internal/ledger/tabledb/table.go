@@ -45,6 +45,8 @@ type Table struct {
 
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
+	// DividedBy has, by attempt, the column that divides the parts of each output that it consists of, as piece.Manifest names it.
+	DividedBy map[piece.Owner]string `cbor:"-" json:"-"`
 	// Log is set if it is a SQL table that has one. ledger.SnapshotOf reads it.
 	Log any
 

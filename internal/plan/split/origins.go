@@ -14,10 +14,21 @@ type origins map[*rel.Column]*rel.Column
 
 // of gives nil for a column that is computed or cast.
 func (o origins) of(c *rel.Column) *rel.Column {
-	for o[c] == nil && c.Def != nil && c.Def.Column != nil {
-		c = c.Def.Column
+	for o[c] == nil && passedOn(c) != nil {
+		c = passedOn(c)
 	}
 	return o[c]
+}
+
+// passedOn gives the column whose values another is defined to hold, or nil. An INSERT casts each to the type that it has already.
+func passedOn(c *rel.Column) *rel.Column {
+	switch def := c.Def; {
+	case def == nil:
+		return nil
+	case def.Op == rel.CastOp && def.Args[0].Column != nil && def.Args[0].Column.Type == c.Type:
+		return def.Args[0].Column
+	}
+	return c.Def.Column
 }
 
 // scanning notes that a flow's columns are its table's.

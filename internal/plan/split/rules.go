@@ -23,6 +23,8 @@ var Rules = []*rule.Rule{
 	partialAggregation, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing, quantileBySorting,
 	// Windows and sorts.
 	windowByRanges, rankLimitPushdown, limitPushdown,
+	// An output that needs no shuffle.
+	dividedOutput, rowsAtHome,
 }
 
 // allows reports whether the job lets a rule be applied.

@@ -33,6 +33,8 @@ type Job struct {
 	Forgo    []piece.Saving
 	Rate     int64 // of a usual link, in bytes a second; 0 if unknown
 	TimeZone string
+	// PartitionBy names the columns by which the output's table is partitioned.
+	PartitionBy []string
 	// KeySQL gives the SQL for a row's piece.Key.
 	KeySQL func(piece.Side) string
 	// Folds reports whether tasks combine a side by its Folds, which depends on its types.

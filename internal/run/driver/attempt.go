@@ -212,7 +212,7 @@ func holdersOf(tables []tabledb.Table) map[string][]piece.Site {
 
 // Query is what a job is planned from.
 func Query(spec ledger.Spec, tables []tabledb.Table) plan.Query {
-	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil}
+	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil, PartitionBy: spec.PartitionBy()}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns, Cutoff: t.Cutoff}
 		for _, h := range t.Holdings() {

@@ -33,9 +33,10 @@ type copySlice struct {
 
 // A copyFinder serves a SliceFinder, and looks up each table's copies and each scan's units once.
 type copyFinder struct {
-	book   *ledger.Ledger
-	series func() []ledger.Series
-	judge  func(context.Context, *piece.Scan) (job.Offer, error)
+	book    *ledger.Ledger
+	series  func() []ledger.Series
+	judge   func(context.Context, *piece.Scan) (job.Offer, error)
+	outputs outputFinder
 
 	mu     sync.Mutex
 	slices map[string][]copySlice // by table
@@ -81,6 +82,9 @@ func (f *copyFinder) ofSeries(ctx context.Context, table *tabledb.Table, series 
 
 // keys lists the columns by which a table is copied, or is about to be.
 func (f *copyFinder) keys(ctx context.Context, table *tabledb.Table) []string {
+	if table.IsOutput() {
+		return keysOfOutput(table)
+	}
 	keys := map[string]bool{}
 	for _, series := range f.series() {
 		if series.Copy != nil && sqltext.SameName(series.Table, table.Name) {
@@ -109,6 +113,9 @@ func (f *copyFinder) units(ctx context.Context, scan *piece.Scan) (offer job.Off
 
 // offer gives what a scan can read from its table's copies by one column. It reads manifests only if withParts is set.
 func (f *copyFinder) offer(ctx context.Context, table *tabledb.Table, scan *piece.Scan, key string, withParts bool) job.Offer {
+	if table.IsOutput() {
+		return f.outputs.offer(ctx, table, scan, key)
+	}
 	offer, err := f.units(ctx, scan)
 	if err != nil {
 		return job.Offer{WhyNot: "its copies could not be looked up: " + err.Error()}

@@ -42,6 +42,11 @@ func (c copied) awaitCopy(table, key string) {
 func (c copied) copiesRead(job *api.Job) (read []string) {
 	c.t.Helper()
 	c.Check(job)
+	return c.copiesOf(job)
+}
+
+func (c copied) copiesOf(job *api.Job) (read []string) {
+	c.t.Helper()
 	status, err := c.At("b").Status(c.Context(), job.Id)
 	c.Must(err)
 	for _, stage := range status.Stages {

@@ -135,6 +135,9 @@ func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
 		return ledger.Written{}, err
 	}
 	w, err := writtenBy(a.record.Spec, m.Parts, censuses)
+	for i := range w.Adds {
+		w.Adds[i].DividedBy = m.DividedBy
+	}
 	w.Filters, w.Scans = a.ownFilters, a.ownScans
 	w.FilterOf = func(scan *piece.Scan) tabledb.Filter { return plan.NewPruner(a.term.Pool, scan) }
 	return w, err

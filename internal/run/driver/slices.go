@@ -66,6 +66,7 @@ func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tab
 		return slices.DeleteFunc(all, func(s ledger.Series) bool { return f.Table(s.Table) == nil })
 	})
 	f.copies = &copyFinder{book: f.book, series: f.series, judge: f.judgeScan, slices: map[string][]copySlice{}, judged: map[piece.ID]job.Offer{}}
+	f.copies.outputs.book, f.copies.outputs.pool = book, pool
 	go f.series()
 	return f
 }

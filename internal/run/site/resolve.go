@@ -110,19 +110,23 @@ func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) (bySide [][]p
 func (t *leadership) pinnedLoads(r lead.Resolve, name string, sliced []piece.Unit) (own []tabledb.Load, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, lookUpLimit)
 	defer cancel()
-	pin, err := t.withReading(ctx, r.Attempt, tabledb.Pin{Table: name, Version: r.Feed.Versions[name]})
+	table, err := t.pinnedTable(ctx, r, name)
 	if err != nil {
 		return nil, err
 	}
-	table, err := t.ledger.PinnedBy(ctx, r.Attempt, pin)
-	if err != nil {
-		return nil, err
-	}
-	loads, err := t.toScan(ctx, r, table.Loads, sliced)
+	loads, err := t.toScan(ctx, r, table, sliced)
 	for _, load := range loads {
 		if load.Site == t.mesh.Self().Site() {
 			own = append(own, load)
 		}
 	}
 	return own, err
+}
+
+func (t *leadership) pinnedTable(ctx context.Context, r lead.Resolve, name string) (tabledb.Table, error) {
+	pin, err := t.withReading(ctx, r.Attempt, tabledb.Pin{Table: name, Version: r.Feed.Versions[name]})
+	if err != nil {
+		return tabledb.Table{}, err
+	}
+	return t.ledger.PinnedBy(ctx, r.Attempt, pin)
 }

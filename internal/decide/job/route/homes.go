@@ -113,7 +113,11 @@ func (h *Homing) edges(st *stage, samples []sample.Share) piece.Bounds {
 	if h.config.Family != nil {
 		return homes.Edges(h.family, samples, h.on(h.network()))
 	}
-	return homes.ReadEdges(h.reads(st))
+	// A filter may leave so little of the slices that it is cheaper to send than to make a group at each pair of homes.
+	if edges := homes.ReadEdges(h.reads(st)); sample.Bytes(samples) >= int64(len(edges))*leastPerEdge {
+		return edges
+	}
+	return nil
 }
 
 // begin makes notes on a stage's new groups.

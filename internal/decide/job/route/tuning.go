@@ -144,6 +144,8 @@ const (
 const (
 	// leastKept is the share of a group that slices must have for it to stay with them.
 	leastKept = 0.25
+	// leastPerEdge is about the bytes that one more group's empty pieces, orders and reports take on the links of seven sites.
+	leastPerEdge = 2 << 10
 	// mostKnown is the most of a part that slices are taken to explain, since the reader's own new rows cannot be told from them.
 	mostKnown = 0.97
 	// twinPatience is how many times as long a difference may take to the twin as a whole copy would on the fastest link,

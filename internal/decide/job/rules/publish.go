@@ -55,7 +55,7 @@ func (j *Job) Confirm() {
 	j.checkLineage()
 	st, p := j.Output(), &j.publishing
 	p.round, p.asked, j.confirming = p.round+1, map[int]*order.Confirm{}, true
-	p.manifest = &piece.Manifest{Columns: st.spec.Columns, Shares: len(st.shares)}
+	p.manifest = &piece.Manifest{Columns: st.spec.Columns, Shares: len(st.shares), DividedBy: st.spec.DividedBy}
 	for _, g := range st.groups {
 		part, keepers := piece.Part{File: g.part.File, Range: st.layout.Bounds.Range(g.number), Rows: g.part.Rows}, g.keepers()
 		for site, name := range j.sites {
