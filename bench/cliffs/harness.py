@@ -66,6 +66,13 @@ def built_duck() -> Path:
     return REPOSITORY / "bin/duck"
 
 
+def fetching(page: str) -> str:
+    """Gives a shell command that, at a site of a lab, prints a page of that site's first node."""
+    return rf"""eval "$({BRAID} env)"; node=$(grep -oE '(198\.18|127\.[0-9]+)\.[0-9]+\.[0-9]+:[0-9]+' "$BRAID_PROFILE" | head -1)
+        test -n "$node" && curl -sS --noproxy '*' --cacert "$PGSSLROOTCERT" --connect-to "braid:443:$node" -u ":$PGPASSWORD" \
+        'https://braid/{page}'"""
+
+
 class Lab:
     """Sites maps each name to its line of scenario.yaml. Link gives a pair's Mbps and its round trip in ms."""
 
@@ -200,9 +207,7 @@ class Lab:
     def profile(self, site: str, name: str, seconds: int = 10) -> None:
         """Begins a CPU profile of a site's first node, if $PROFILES names a folder for it."""
         if folder := os.environ.get("PROFILES"):
-            script = rf"""eval "$({BRAID} env)"; node=$(grep -oE '198\.18\.[0-9]+\.2:[0-9]+' "$BRAID_PROFILE" | head -1)
-                curl -sS --noproxy '*' --cacert "$PGSSLROOTCERT" --connect-to "braid:443:$node" -u ":$PGPASSWORD" \
-                'https://braid/debug/pprof/profile?seconds={seconds}' > '{folder}/{name}.prof'"""
+            script = fetching(f"debug/pprof/profile?seconds={seconds}") + f" > '{folder}/{name}.prof'"
             subprocess.Popen(
                 [BRAID, "lab", "exec", site, "--", "bash", "-c", script], env=self.env, stdin=subprocess.DEVNULL
             )

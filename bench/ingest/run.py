@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "cliffs"))
-from harness import BRAID, REPOSITORY, Lab, now, say  # type: ignore[import-not-found]
+from harness import REPOSITORY, Lab, fetching, now, say  # type: ignore[import-not-found]
 
 SHIP = os.environ.get("SHIP", str(REPOSITORY / "bin/ship"))
 ROWS = 200  # in each of the shippers' files
@@ -85,9 +85,7 @@ def far_apart(sites: dict[str, str]) -> Lab:
 
 
 def ledger_mb(lab: Lab) -> float:
-    script = rf"""eval "$({BRAID} env)"; node=$(grep -oE '(198\.18|127\.[0-9]+)\.[0-9]+\.[0-9]+:[0-9]+' "$BRAID_PROFILE" | head -1)
-        curl -sS --noproxy '*' --cacert "$PGSSLROOTCERT" --connect-to "braid:443:$node" -u ":$PGPASSWORD" \
-        https://braid/metrics/cluster | grep ^braid_ledger_used_bytes"""
+    script = fetching("metrics/cluster") + " | grep ^braid_ledger_used_bytes"
     return float(lab.lab("exec", "a", "--", "bash", "-c", script).split()[-1]) / 1e6
 
 
