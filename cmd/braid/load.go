@@ -35,6 +35,9 @@ what it is. Equal files within one load all count.
 If no third node is up with free space, a load makes two copies, and the site
 adds the third later.
 
+--follow keeps running, and loads each new file of the folders and each new line of
+their text files once, through restarts and log rotation. See docs/following.md.
+
 If a load is interrupted, run the same command again, on the same machine: it
 converts only what was not stored yet. Files in a folder that the site's nodes
 share, and that the operator has allowed, are converted by those nodes.
@@ -88,6 +91,7 @@ func loadVerb() *cobra.Command {
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
 	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although no new file stands for them")
 	loader := cmd.Flags().String("loader", "", "the `name` of the commands that see the same files at the same paths (default: $BRAID_LOADER, or one for this user and machine)")
+	follower := addFollowFlags(cmd)
 	var badValue, unreadable error
 	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		unreadable = err
@@ -99,10 +103,17 @@ func loadVerb() *cobra.Command {
 		spec := load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}
 		var badLoader error
 		spec.Loader, spec.Receipts, badLoader = identifyLoader(*loader)
+		if follower.wanted {
+			if misuse := cmp.Or(unreadable, badValue, badLoader, badTypes, badText, checkLoad(spec), follower.check()); misuse != nil {
+				return exitError{exitUsage, misuse} // this holds no job, since no follower would ever make it good
+			}
+			spec.Text = text.Options()
+			return follower.run(ctx, s, spec, *workers)
+		}
 		if unreadable != nil {
 			return s.refuseGuessedLoad(ctx, spec, args, unreadable)
 		}
-		if misuse := cmp.Or(badValue, badLoader, badTypes, badText, checkLoad(spec), through.check()); misuse != nil {
+		if misuse := cmp.Or(badValue, badLoader, badTypes, badText, checkLoad(spec), follower.check(), through.check()); misuse != nil {
 			return s.refuseLoad(ctx, spec, misuse)
 		}
 		spec.Text = text.Options()

@@ -63,7 +63,9 @@ func forKernel(sources []*source) (list []kernel.Source) {
 
 // A finder gathers sources, each once however many paths lead to it.
 type finder struct {
-	text     textfile.Options
+	text textfile.Options
+	// nameOf, if set, gives the name that says a file's format.
+	nameOf   func(path string) string
 	excluded []string         // the paths that --exclude matched
 	seen     map[string]route // by real path
 	tables   origin.TableGuard
@@ -90,6 +92,25 @@ type noFiles struct{ error }
 type route struct {
 	path       string
 	partitions []string
+}
+
+// A Found is a file that a load would take.
+type Found struct {
+	Path, Partition string
+	Info            fs.FileInfo
+	Format          fileformat.Format
+}
+
+// Search finds files as a load does, but goes by another name for each one's format. It may find none.
+func Search(paths []string, text textfile.Options, nameOf func(path string) string) (found []Found, _ error) {
+	sources, err := (&finder{text: text, nameOf: nameOf}).find(paths)
+	if errors.As(err, new(noFiles)) {
+		return nil, nil
+	}
+	for _, s := range sources {
+		found = append(found, Found{s.path, s.partition, s.info, s.format})
+	}
+	return found, err
 }
 
 // find lists the files that the paths name or hold.
@@ -255,7 +276,11 @@ func (f *finder) add(path string, partitions []string) error {
 	if !info.Mode().IsRegular() { // opening a pipe could hang, and a file is read more than once
 		return fmt.Errorf("%s is a pipe or a device; write its rows to a plain file, or move it away", path)
 	}
-	format, err := fileformat.Of(path, f.text.Format)
+	name := path
+	if f.nameOf != nil {
+		name = f.nameOf(path)
+	}
+	format, err := fileformat.Of(name, f.text.Format)
 	if err := cmp.Or(err, f.commits.Check(path), f.commits.Check(real)); err != nil {
 		return err
 	}

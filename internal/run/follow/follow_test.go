@@ -1,0 +1,338 @@
+package follow
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/run/load"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A rig follows a folder into a table that, like a real one, takes a file once however often it is offered.
+type rig struct {
+	*testing.T
+	*follower
+	logs   string
+	unlock func()
+	// later is how far the follower's clock is ahead of the files'.
+	later time.Duration
+	// loaded has each copy's bytes by its path, and found those that were offered as possibly loaded.
+	loaded map[string]string
+	found  []string
+	// answer is given once a load has been made.
+	answer error
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, logs: t.TempDir(), loaded: map[string]string{}, unlock: func() {}}
+	r.follower = &follower{Config: Config{Spec: load.Spec{Table: "t", Paths: []string{r.logs}}, State: t.TempDir(), Load: r.load, Warn: func(string) {}}}
+	r.restart()
+	t.Cleanup(func() { r.unlock() })
+	must(r.step(t.Context()))
+	return r
+}
+
+func (r *rig) restart() {
+	r.unlock()
+	f, unlock, err := open(r.Config)
+	must(0, err)
+	r.follower, r.unlock, f.now = f, unlock, func() time.Time { return time.Now().Add(r.later) }
+}
+
+func (r *rig) load(_ context.Context, spec load.Spec) error {
+	for _, path := range spec.Paths {
+		text := string(must(os.ReadFile(path)))
+		if was, known := r.loaded[path]; known && was != text {
+			r.Errorf("%s was offered with %q, and now with %q", path, was, text)
+		}
+		if r.loaded[path] = text; spec.SkipLoaded && !spec.Append {
+			r.found = append(r.found, text)
+		}
+	}
+	return r.answer
+}
+
+func (r *rig) path(name string) string { return filepath.Join(r.logs, name) }
+
+func (r *rig) write(name, text string) {
+	must(0, os.MkdirAll(filepath.Dir(r.path(name)), 0o755))
+	must(0, os.WriteFile(r.path(name), []byte(text), 0o644))
+}
+
+func (r *rig) appendTo(name string) *os.File {
+	return must(os.OpenFile(r.path(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
+}
+
+// look does the rounds of a time at which the files are so old.
+func (r *rig) look(age time.Duration) {
+	r.Helper()
+	for r.later = age; must(r.step(r.Context())); {
+	}
+}
+
+// rows reads the copies as CSV files with the header n,text.
+func (r *rig) rows() (rows []string) {
+	for path, text := range r.loaded {
+		records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+		if err != nil || len(records) < 2 || strings.Join(records[0], ",") != "n,text" {
+			r.Fatalf("%s has %q: %v", path, text, err)
+		}
+		for _, record := range records[1:] {
+			rows = append(rows, strings.Join(record, ","))
+		}
+	}
+	return slices.Sorted(slices.Values(rows))
+}
+
+func (r *rig) want(rows ...string) {
+	r.Helper()
+	if got := r.rows(); !slices.Equal(got, slices.Sorted(slices.Values(rows))) {
+		r.Fatalf("the table has %d rows, want %d: %.500q", len(got), len(rows), got)
+	}
+}
+
+func gzipped(text []byte) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	must(w.Write(text))
+	must(0, w.Close())
+	return packed.Bytes()
+}
+
+// A logger writes app.csv, and rotates it as logrotate does. It calls between after every step that a follower could see.
+type logger struct {
+	*rig
+	*rand.Rand
+	out     *os.File
+	written []string
+	rotated int
+	between func()
+}
+
+func (l *logger) log() {
+	n, text := fmt.Sprint(len(l.written)), strings.Repeat("x", l.IntN(2)*l.IntN(3000))
+	line := n + "," + text + "\n"
+	if l.IntN(5) == 0 {
+		text += "\na \"b\""
+		line = n + `,"` + strings.ReplaceAll(text, `"`, `""`) + "\"\n"
+	}
+	if must(l.out.Stat()).Size() == 0 {
+		line = "n,text\n" + line
+	}
+	l.written = append(l.written, n+","+text)
+	l.inParts(l.out, []byte(line))
+}
+
+func (l *logger) inParts(to *os.File, data []byte) {
+	for cut := l.IntN(len(data) + 1); len(data) > 0; cut = len(data) {
+		must(to.Write(data[:cut]))
+		data = data[cut:]
+		l.between()
+	}
+}
+
+func (l *logger) rename(from, to string) {
+	if os.Rename(l.path(from), l.path(to)) == nil {
+		l.between()
+	}
+}
+
+func (l *logger) copy(name string, data []byte) {
+	to := l.appendTo(name)
+	l.between()
+	l.inParts(to, data)
+	must(0, to.Close())
+	l.between()
+}
+
+func (l *logger) rotate(copies, compresses bool) {
+	for n := l.rotated; n > 0; n-- {
+		l.rename(fmt.Sprint("app.csv.", n), fmt.Sprint("app.csv.", n+1))
+		l.rename(fmt.Sprint("app.csv.", n, ".gz"), fmt.Sprint("app.csv.", n+1, ".gz"))
+	}
+	if l.rotated++; copies {
+		l.copy("app.csv.1", must(os.ReadFile(l.path("app.csv"))))
+		must(0, l.out.Truncate(0))
+	} else {
+		l.rename("app.csv", "app.csv.1")
+		next := l.appendTo("app.csv")
+		l.log() // the writer has yet to hear of it
+		must(0, l.out.Close())
+		l.out = next
+	}
+	if l.between(); compresses {
+		l.copy("app.csv.1.gz", gzipped(must(os.ReadFile(l.path("app.csv.1")))))
+		must(0, os.Remove(l.path("app.csv.1")))
+	}
+}
+
+func TestEveryRowCountsOnceThroughRotationsAndCrashes(t *testing.T) {
+	for _, seed := range []uint64{1, rand.Uint64(), rand.Uint64(), rand.Uint64()} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			l := &logger{rig: newRig(t), Rand: rand.New(rand.NewPCG(seed, 0))}
+			seldom := 1 + l.IntN(12)
+			l.out, l.between = l.appendTo("app.csv"), func() {
+				l.later = time.Duration(l.IntN(2)) * 2 * settleFor
+				switch l.IntN(4 * seldom) {
+				case 0:
+					must(l.makeBatch(t.Context())) // and it is killed before the load
+					l.restart()
+					must(l.step(t.Context()))
+				case 1:
+					l.answer = connect.NewError(connect.CodeUnavailable, errors.New("the answer was lost"))
+					_, _ = l.step(t.Context())
+					l.restart()
+					l.answer = nil
+					must(l.step(t.Context()))
+				case 2, 3:
+					l.look(l.later)
+				}
+			}
+			for range 60 {
+				if l.log(); l.IntN(8) == 0 {
+					l.rotate(l.IntN(2) == 0, l.IntN(2) == 0)
+				}
+			}
+			l.look(2 * copyWithin)
+			l.want(l.written...)
+			must(0, l.out.Close())
+		})
+	}
+}
+
+func TestABatchThatACrashLeftUnrecordedIsMadeAgain(t *testing.T) {
+	r := newRig(t)
+	r.write("a.csv", "n,text\n1,a\n")
+	before := r.state
+	must(r.makeBatch(t.Context()))
+	must(0, r.save(before))
+	r.restart()
+	r.write("a.csv", "n,text\n1,a\n2,b\n")
+	r.look(0)
+	r.want("1,a", "2,b")
+}
+
+func TestEqualFilesOfASpoolAllCount(t *testing.T) {
+	r := newRig(t)
+	for n, names := range [][]string{{"1.csv", "2.csv"}, {"3.csv"}, {"ok.1.csv", "ok.2.csv"}} {
+		for _, name := range names {
+			r.write(name, "n,text\n1,ok\n")
+		}
+		r.look(0)
+		r.look(2 * copyWithin)
+		r.want(slices.Repeat([]string{"1,ok"}, []int{2, 3, 5}[n])...)
+		for _, name := range names {
+			must(0, os.Remove(r.path(name)))
+		}
+	}
+}
+
+func TestALastLineWithoutAnEndWaitsForItsWriter(t *testing.T) {
+	r := newRig(t)
+	out := r.appendTo("a.csv")
+	must(out.WriteString("n,text\n1,a\n2,b"))
+	r.look(time.Hour)
+	r.want("1,a")
+	must(0, out.Close())
+	r.look(time.Hour)
+	r.want("1,a", "2,b")
+
+	r.write("a.csv", "n,text\n1,a\n2,b\n3,c")
+	r.look(time.Hour)
+	r.look(time.Hour)
+	r.want("1,a", "2,b", "3,c")
+	r.write("a.csv", "n,text\n1,a\n2,b\n3,cd\n")
+	if _, err := r.step(t.Context()); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Errorf("a row that was loaded has grown, and the follower says %v", err)
+	}
+}
+
+func TestAFolderThatWasNotMountedForAWhileIsNotLoadedAgain(t *testing.T) {
+	r, away := newRig(t), filepath.Join(t.TempDir(), "away")
+	r.write("day=1/a.csv", "n,text\n1,a\n")
+	r.look(0)
+	must(0, os.Rename(r.path("day=1"), away))
+	r.look(time.Hour)
+	r.look(24 * time.Hour)
+	must(0, os.Rename(away, r.path("day=1")))
+	r.look(25 * time.Hour)
+	r.want("1,a")
+	for path := range r.loaded {
+		if filepath.Base(filepath.Dir(path)) != "day=1" {
+			t.Errorf("the copy %s has lost its partition", path)
+		}
+	}
+}
+
+func TestOnlyTheFilesThatWereThereAtTheFirstStartAreLeftToTheSitesJudgement(t *testing.T) {
+	r := newRig(t)
+	r.write("old.csv", "n,text\n1,a\n")
+	must(0, os.Remove(r.statePath()))
+	r.restart()
+	r.look(0)
+	r.write("old.csv", "n,text\n1,a\n2,b\n")
+	r.write("new.csv", "n,text\n3,c\n")
+	must(0, os.Chtimes(r.path("new.csv"), time.Time{}, time.Now().Add(time.Second))) // a file's clock is coarser
+	r.look(0)
+	if r.want("1,a", "2,b", "3,c"); !slices.Equal(r.found, []string{"n,text\n1,a\n"}) {
+		t.Errorf("the site judged %q", r.found)
+	}
+}
+
+func TestAFileWithoutLinesIsTakenOnlyOnceItIsFinished(t *testing.T) {
+	for name, text := range map[string]string{"a.json": "[\n{\"n\": 1},\n{\"n\": 2}\n]\n", "a.parquet": "PAR1\n...\nPAR1", "a.csv": "\xff\xfen\x00\n\x001\x00\n\x00"} {
+		r := newRig(t)
+		out := r.appendTo(name)
+		must(out.WriteString(text[:len(text)-3]))
+		r.look(time.Hour)
+		must(out.WriteString(text[len(text)-3:]))
+		must(0, out.Close())
+		r.look(time.Hour)
+		for _, got := range r.loaded {
+			if got != text {
+				t.Errorf("%s was loaded as %q", name, got)
+			}
+		}
+		if len(r.loaded) != 1 {
+			t.Errorf("%s was loaded in %d parts", name, len(r.loaded))
+		}
+	}
+}
+
+func TestAStateThatCannotBeTrustedIsRefused(t *testing.T) {
+	r := newRig(t)
+	refused := func(c Config, words string) {
+		t.Helper()
+		if _, _, err := open(c); err == nil || !strings.Contains(err.Error(), words) {
+			t.Errorf("got %v, want an error that says %q", err, words)
+		}
+	}
+	refused(r.Config, "another follower")
+	r.unlock()
+	other := r.Config
+	other.Table = "u"
+	refused(other, "of table t")
+	content := must(os.ReadFile(r.statePath()))
+	content[len(content)-1] ^= 1
+	must(0, os.WriteFile(r.statePath(), content, 0o600))
+	refused(r.Config, "damaged")
+}

@@ -1,0 +1,1 @@
+# Each site owns its ingest
