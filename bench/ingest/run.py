@@ -19,7 +19,6 @@ from harness import REPOSITORY, Lab, fetching, now, say  # type: ignore[import-n
 
 SHIP = os.environ.get("SHIP", str(REPOSITORY / "bin/ship"))
 ROWS = 200  # in each of the shippers' files
-NODE = "nodes: 1, cores: 2, memory_mb: 512"
 
 
 @dataclass
@@ -84,14 +83,18 @@ def far_apart(sites: dict[str, str]) -> Lab:
     return Lab(sites, lambda a, b: (200, 200))
 
 
+def alike(sites: int, nodes: int) -> dict[str, str]:
+    return dict.fromkeys("abcdefg"[:sites], f"nodes: {nodes}, cores: 2, memory_mb: 512")
+
+
 def ledger_mb(lab: Lab) -> float:
     script = fetching("metrics/cluster") + " | grep ^braid_ledger_used_bytes"
     return float(lab.lab("exec", "a", "--", "bash", "-c", script).split()[-1]) / 1e6
 
 
-def live(shippers: int, sites: int, seconds: int) -> None:
+def live(shippers: int, sites: int, nodes: int, seconds: int) -> None:
     """Each shipper lands a file a minute, while a job counts the table again and again."""
-    with far_apart(dict.fromkeys("abcdefg"[:sites], NODE)) as lab, ThreadPoolExecutor() as pool:
+    with far_apart(alike(sites, nodes)) as lab, ThreadPoolExecutor() as pool:
         ingest = Ingest(lab)
         ingest.ship(lab.sites, "-files", 1)
         idle_s = min(ingest.count()[0] for _ in range(3))
@@ -112,9 +115,9 @@ def live(shippers: int, sites: int, seconds: int) -> None:
         say("all rows are right", s=ingest.check())
 
 
-def peak(shippers: int, sites: int, seconds: int) -> None:
+def peak(shippers: int, sites: int, nodes: int, seconds: int) -> None:
     """The shippers load without a pause."""
-    with far_apart(dict.fromkeys("abcdefg"[:sites], NODE)) as lab:
+    with far_apart(alike(sites, nodes)) as lab:
         ingest = Ingest(lab)
         ingest.ship(lab.sites, "-files", 1)
         before, own = lab.usage(), children_cpu_s()
@@ -127,7 +130,7 @@ def peak(shippers: int, sites: int, seconds: int) -> None:
 
 def dark(shippers: int, seconds: int) -> None:
     """Site c is cut off while its shippers go on, each with a file every 20 s. A job is submitted just before it returns."""
-    with far_apart({"a": NODE, "b": NODE, "c": "nodes: 3, memory_mb: 512"}) as lab, ThreadPoolExecutor() as pool:
+    with far_apart(alike(2, 1) | {"c": "nodes: 3, memory_mb: 512"}) as lab, ThreadPoolExecutor() as pool:
         ingest = Ingest(lab)
         ingest.ship(lab.sites, "-files", 1)
         lab.lab("event", f"cut: c, for: {seconds}s")
@@ -184,24 +187,26 @@ def attached(totals: list[int]) -> None:
 
 
 def bulk(nodes: int, rows: int) -> None:
-    """Each machine of a site loads one large file at once. The loaders have the profile that `braid user add` writes."""
+    """Each machine of a site loads one large file at once."""
     with Lab({"a": f"nodes: {nodes}, cores: 1, memory_mb: 256"}) as lab:
         ingest = Ingest(lab)
         ingest.ship(["a"], "-files", 1)
         before, own, read = lab.usage(), children_cpu_s(), bytes_written(lab)
-        shipped = ingest.ship(["a"], "-shippers", nodes, "-files", nodes, "-rows", rows, "-slots", 4, "-every", "1s")
+        flags = "-shippers", nodes, "-files", nodes, "-rows", rows, "-noisy", "-slots", 4, "-every", "1s"
+        shipped = ingest.ship(["a"], *flags)
         took, cpu_s = now() - before.at, lab.since(before)["cpu_s"] + children_cpu_s() - own
         say("all loads", s=took, cpu_needs_s=cpu_s / len(os.sched_getaffinity(0)), **lab.since(before))
-        written = {node: round((total - read[node]) / 1e6) for node, total in bytes_written(lab).items()}
+        written = {node: round((total - read[node]) / 1e6) for node, total in sorted(bytes_written(lab).items())}
         say("MB that each node wrote to its disk and sockets", written)
         say("all rows are right", s=lab.ask("a", "SELECT count(*) FROM t", ROWS + rows * shipped.files))
 
 
-def bytes_written(lab: Lab) -> dict[str, int]:
+def bytes_written(lab: Lab) -> dict[int, int]:
     written = {}
     for pid in subprocess.check_output(["pgrep", "-P", str(lab.process.pid), "-f", "node.yaml"], text=True).split():
         config = next(word for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0") if "node.yaml" in word)
-        written[Path(config).parent.name] = int(Path(f"/proc/{pid}/io").read_text().split("wchar: ")[1].split()[0])
+        counts = Path(f"/proc/{pid}/io").read_text()
+        written[int(Path(config).parent.name)] = int(counts.split("wchar: ")[1].split()[0])
     return written
 
 
@@ -214,8 +219,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     cases = parser.add_subparsers(required=True)
     for case, defaults in (
-        (live, {"shippers": 1000, "sites": 3, "seconds": 120}),
-        (peak, {"shippers": 224, "sites": 7, "seconds": 40}),
+        (live, {"shippers": 1000, "sites": 3, "nodes": 1, "seconds": 120}),
+        (peak, {"shippers": 224, "sites": 7, "nodes": 1, "seconds": 40}),
         (dark, {"shippers": 400, "seconds": 1800}),
         (grow, {"totals": [200, 1000, 3000]}),
         (attached, {"totals": [1000, 10000]}),

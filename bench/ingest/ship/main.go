@@ -31,6 +31,7 @@ var (
 	first    = flag.Int64("first", 0, "the number of the first file")
 	most     = flag.Int64("files", 1<<60, "the most files")
 	rows     = flag.Int("rows", 200, "in each file; the column v has the file's number")
+	noisy    = flag.Bool("noisy", false, "give each row 16 bytes that do not compress")
 	slots    = flag.Int("slots", 2, "how many files are converted at once")
 )
 
@@ -63,7 +64,11 @@ func (s *shipper) spool() bool {
 	var text strings.Builder
 	text.WriteString("v,depot,tag\n")
 	for row := range *rows {
-		fmt.Fprintf(&text, "%d,%d,scan-%d-%d\n", n, row%50, n, row)
+		if *noisy {
+			fmt.Fprintf(&text, "%d,%d,scan-%x%x\n", n, row%50, rand.Uint64(), rand.Uint64())
+		} else {
+			fmt.Fprintf(&text, "%d,%d,scan-%d-%d\n", n, row%50, n, row)
+		}
 	}
 	check(os.MkdirAll(s.folder, 0o755))
 	check(os.WriteFile(filepath.Join(s.folder, fmt.Sprint(n, ".csv")), []byte(text.String()), 0o644))
