@@ -55,6 +55,9 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 		return nil, fmt.Errorf("the columns came out as %s", rel.Stub(q.Columns))
 	}
 	applied := rewrite.Query(typist, q)
+	if times := slices.Contains(b.Forgo, piece.TimeFilters); (times || slices.Contains(b.Forgo, piece.FullSums)) && len(b.restricted()) == 0 {
+		rewrite.SumFirst(typist, q, times)
+	}
 	plan := &Plan{tree: b.tree, Columns: b.columns}
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Scan {

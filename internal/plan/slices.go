@@ -41,6 +41,9 @@ func ForSlices(ctx context.Context, pool *kernel.Pool, q Query, kept Kept) (best
 	if best, q, err = best.orDividing(ctx, pool, q, kept); err != nil {
 		return nil, nil, err
 	}
+	if best, q, err = best.orSummingFirst(ctx, pool, q, kept); err != nil {
+		return nil, nil, err
+	}
 	last := best
 	for _, more := range plainer {
 		if !last.lacksRecipe() || best.left(q, kept) < leastLeft {
