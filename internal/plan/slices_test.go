@@ -76,6 +76,7 @@ func TestJobsThatComputeTheSameShareARecipe(t *testing.T) {
 		"day = '2027-01-02'", "day BETWEEN '2027-01-01' AND '2027-01-03'", "day > current_date - 7", "day IN ('2027-01-01', '2027-01-04')",
 		"dt = '2027-01-02'", "dt LIKE '2027-01%'", "starts_with(dt, '2027')", "dt::DATE >= '2027-01-02'", "seen::DATE = '2027-01-02'",
 		"seen >= '2027-01-02' AND seen < '2027-01-03'", "instant > now() - INTERVAL 2 DAY", "(day = '2027-01-01' OR day = '2027-01-03')", "month(day) = 1",
+		"id >= epoch_ms(DATE '2027-01-02')", "id BETWEEN 1798761600000 AND 1798847999999", "id < 1798761600",
 	} {
 		alike = append(alike, fmt.Sprintf(rollup, " AND "+when))
 	}

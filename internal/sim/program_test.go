@@ -37,6 +37,9 @@ func (w *trial) submitProgram(p *program, spec ledger.Spec, driver *site) {
 	if w.offer != nil {
 		w.drawSlices(p)
 	}
+	if w.copies {
+		w.drawCopies(p)
+	}
 	q := new(query)
 	p.coins, w.programs[q] = map[[3]uint64]int{}, p
 	w.submit(q, spec, driver)
@@ -118,7 +121,9 @@ func (w *trial) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 				}
 			}
 			if from.table != "" {
-				side.Scan = &piece.Scan{Table: from.table}
+				if side.Scan = (&piece.Scan{Table: from.table}); w.copies {
+					side.Scan.Columns = []piece.Column{{Name: "value"}}
+				}
 			} else {
 				side.From = stages[from.from].ID
 			}

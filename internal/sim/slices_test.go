@@ -53,19 +53,25 @@ func (w *trial) drawSlices(p *program) {
 			if _, has := s.recipe(side); !has {
 				continue
 			}
-			t, chosen := w.tables[s.sides[side].table], make([][]*split, 1+w.rng.IntN(5))
-			for _, unit := range t.splits {
-				for range pick(w.rng, []int{0, 1, 1, 1, 1, 1, 1, 1, 1, 2}) {
-					if i := w.rng.IntN(len(chosen)); !slices.Contains(chosen[i], unit) {
-						chosen[i] = append(chosen[i], unit)
-					}
-				}
-			}
-			for _, units := range slices.DeleteFunc(chosen, func(units []*split) bool { return len(units) == 0 }) {
+			t := w.tables[s.sides[side].table]
+			for _, units := range w.drawUnits(t) {
 				w.harass(w.publishSlice(*s, side, units), t, units)
 			}
 		}
 	}
+}
+
+// drawUnits puts most of a table's units in one slice, and some in none or in two.
+func (w *trial) drawUnits(t *table) [][]*split {
+	chosen := make([][]*split, 1+w.rng.IntN(5))
+	for _, unit := range t.splits {
+		for range pick(w.rng, []int{0, 1, 1, 1, 1, 1, 1, 1, 1, 2}) {
+			if i := w.rng.IntN(len(chosen)); !slices.Contains(chosen[i], unit) {
+				chosen[i] = append(chosen[i], unit)
+			}
+		}
+	}
+	return slices.DeleteFunc(chosen, func(units []*split) bool { return len(units) == 0 })
 }
 
 // publishSlice puts a slice's parts at two sites each, as its job would have.
@@ -80,10 +86,14 @@ func (w *trial) publishSlice(s step, side int, units []*split) *slice {
 	for _, unit := range units {
 		made.Units, rows = append(made.Units, unit.unit()), append(rows, s.mapRows(side, w.files[unit.Hash].rows, row{}, nil)...)
 	}
-	rows = combine(rows)
+	return w.storeSlice(made, combine(rows), s)
+}
+
+// storeSlice takes rows in the order of their keys.
+func (w *trial) storeSlice(made *slice, rows []row, s step) *slice {
 	var bounds piece.Bounds
-	for _, r := range rows[1:] {
-		if w.chance(10) {
+	for i, r := range rows[1:] {
+		if r.key != rows[i].key && w.chance(10) {
 			bounds = append(bounds, r.Key())
 		}
 	}
@@ -143,23 +153,27 @@ func (w *trial) offerSlices(stage *piece.Stage, pins []tabledb.Pin) []job.Offer 
 		if !has {
 			continue
 		}
-		offer, pin := job.NewOffer(recipe), pins[slices.IndexFunc(pins, func(p tabledb.Pin) bool { return p.Table == from.table })]
-		for _, unit := range w.tables[from.table].pinned(pin.Version, nil) {
-			var verdict piece.FilterMatch
-			if !slices.ContainsFunc(w.files[unit.Hash].rows, func(r row) bool { return !s.passes(r) }) {
-				verdict.Meets = 1
-			}
-			offer.Pin(unit.unit(), unit.Size, verdict)
-		}
-		for _, made := range w.slices {
-			if made.table == from.table && !made.dropped {
-				offer.Slices = append(offer.Slices, made.Published)
-			}
-		}
-		w.tamper(&offer)
-		offers[side] = offer
+		offers[side] = w.offerFor(s, from.table, recipe, pins)
 	}
 	return offers
+}
+
+func (w *trial) offerFor(s *step, table string, recipe slicing.Recipe, pins []tabledb.Pin) job.Offer {
+	offer, pin := job.NewOffer(recipe), pins[slices.IndexFunc(pins, func(p tabledb.Pin) bool { return p.Table == table })]
+	for _, unit := range w.tables[table].pinned(pin.Version, nil) {
+		var verdict piece.FilterMatch
+		if !slices.ContainsFunc(w.files[unit.Hash].rows, func(r row) bool { return !s.passes(r) }) {
+			verdict.Meets = 1
+		}
+		offer.Pin(unit.unit(), unit.Size, verdict)
+	}
+	for _, made := range w.slices {
+		if made.table == table && !made.dropped {
+			offer.Slices = append(offer.Slices, made.Published)
+		}
+	}
+	w.tamper(&offer)
+	return offer
 }
 
 // Choose adds a slice that may not fit, or moves a part to any site, for as long as the storm lasts.
@@ -186,7 +200,9 @@ func (r *wildRouter) Choose(_ *rules.Stage, offers []job.Offer, usual []rules.Ch
 // noteSlices counts how a stage's feeds follow one another.
 func (w *trial) noteSlices(a *attempt, feed *order.Feed) {
 	for _, read := range feed.Slices {
-		w.reach("a slice was read")
+		if w.reach("a slice was read"); read.Stored != nil {
+			w.noteCopy(feed, read)
+		}
 		if read.Side > 0 {
 			w.reach("a second side read a slice")
 		}

@@ -59,7 +59,7 @@ func (w *trial) compute(r *run, s *step) bool {
 	toss := func(uint64) bool { return heads }
 	for _, in := range r.Inputs {
 		if input := w.files[in.File.Hash].rows; r.Op == lead.Map && !readsSlices(r) {
-			rows = append(rows, s.mapRows(r.Side, input, digest(wholes), toss)...)
+			rows = append(rows, s.mapRows(r.Side, coded(input, r.Stored), digest(wholes), toss)...)
 		} else if r.Excerpt != nil {
 			rows = append(rows, within(input, r.Excerpt.Keys)...)
 		} else {

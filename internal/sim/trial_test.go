@@ -51,6 +51,7 @@ type trial struct {
 	restarting bool
 	asking     bool // every rollup has minimums that are worth outlines
 	slight     bool // every row has few bytes
+	copies     bool // the tables have copies by key
 	// luck is the further time that jobs are given to end, if their routes are drawn at random.
 	luck time.Duration
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.

@@ -9,6 +9,7 @@ package slicing
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"braid/internal/base/period"
@@ -89,13 +90,27 @@ func scanning(columns []piece.Column, aliases []string) string {
 func (f filter) picksDates(term piece.Term, columns []piece.Column, dated []string) bool {
 	words := tokenize(term.SQL).words
 	for i, c := range columns {
-		isDate := !term.Single && (c.Type == "DATE" || strings.HasPrefix(c.Type, "TIMESTAMP")) ||
+		isDate := !term.Single && (c.Type == "DATE" || strings.HasPrefix(c.Type, "TIMESTAMP") || countsTime(c, words)) ||
 			slices.ContainsFunc(dated, func(name string) bool { return sqltext.SameName(name, c.Name) })
 		if !isDate && slices.Contains(words, f.aliases[i]) {
 			return false
 		}
 	}
 	return true
+}
+
+// countsTime reports whether a term takes a column for seconds since 1970, or for their thousandths, millionths or billionths.
+// It then compares it with the epoch of a date, or with a whole quarter of an hour in this century.
+func countsTime(c piece.Column, words []string) bool {
+	const quarter, first, last = 15 * 60, 946_684_800, 4_102_444_800
+	isTime := func(word string) bool {
+		n, _ := strconv.ParseInt(word, 10, 64)
+		for n > last && n%1000 == 0 {
+			n /= 1000
+		}
+		return n >= first && n <= last && n%quarter == 0 || strings.HasPrefix(sqltext.Fold(word), "epoch")
+	}
+	return (c.Type == "BIGINT" || c.Type == "INTEGER") && slices.ContainsFunc(words, isTime)
 }
 
 // keeping writes the Map as the planner would for only some of the conjuncts, and gives the columns that it still scans.

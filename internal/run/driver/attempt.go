@@ -316,7 +316,7 @@ func (a *attempt) planned(query plan.Query) (*plan.Plan, bool) {
 func (a *attempt) plan(query plan.Query) {
 	forgo := query.Forgo
 	p, ok := persist(a, "plan it", func(ctx context.Context) (p *plan.Plan, err error) {
-		if a.slices == nil || a.small {
+		if a.slices == nil || a.small && !a.slices.hasOwnSeries() {
 			return plan.Make(ctx, a.term.Pool, query)
 		}
 		p, forgo, err = a.slices.Plan(ctx, query)

@@ -89,12 +89,17 @@ func (f *SliceFinder) Plan(ctx context.Context, q plan.Query) (*plan.Plan, []pie
 	return plan.ForSlices(ctx, f.pool, q, func(stage *piece.Stage, side int) float64 { return f.offer(ctx, stage, side).Share() })
 }
 
-// Offers gives a stage's, by side. It gives none for a small job whose sides have no series, since nobody asks why that read no slices.
+// hasOwnSeries reports whether one of the job's tables has the slices of some job's computation.
+func (f *SliceFinder) hasOwnSeries() bool {
+	return slices.ContainsFunc(f.series(), func(s ledger.Series) bool { return s.Copy == nil })
+}
+
+// Offers gives a stage's, by side. A small job whose sides have no series is spared the search for their reasons.
 //
 // The sides read either their own slices or their tables' copies, whichever leaves less to send. The two have different homes.
 func (f *SliceFinder) Offers(ctx context.Context, stage *piece.Stage, small bool) []job.Offer {
 	if small && !f.hasAnySeries([]piece.Stage{*stage}) && !f.hasCopies(ctx) {
-		return nil
+		return slices.Repeat([]job.Offer{{WhyNot: "the job is small, and has no slices"}}, len(stage.Sides))
 	}
 	var own, copied []job.Offer
 	for side := range stage.Sides {
@@ -167,6 +172,16 @@ func (f *SliceFinder) Side(ctx context.Context, stage *piece.Stage, side int) (S
 	}
 	f.sides[sideOfStage{stage.ID, side}] = Sliceable{recipe, offer}
 	return Sliceable{recipe, offer}, nil
+}
+
+// SliceableShare is how much of what a side scans, from 0 to 1, is in loads that slices could stand for.
+func (f *SliceFinder) SliceableShare(ctx context.Context, stage *piece.Stage, side int) float64 {
+	found, _ := f.Side(ctx, stage, side) // what cannot be judged is not sliced
+	var eligible int64
+	for _, bytes := range found.Eligible {
+		eligible += bytes
+	}
+	return float64(eligible) / float64(max(found.Bytes, 1))
 }
 
 func judgeUnits(ctx context.Context, loads []tabledb.Load, filter tabledb.Filter, recipe slicing.Recipe) (offer job.Offer, err error) {

@@ -75,7 +75,7 @@ func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan
 		if sideBytes(q, stage, i) > mostGrowth*sent && !finder.HasSeries(stage, i) {
 			return 0
 		}
-		return usuallyKept
+		return min(usuallyKept, finder.SliceableShare(ctx, stage, i))
 	})
 	if err != nil {
 		return nil, err
