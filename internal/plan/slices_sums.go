@@ -17,27 +17,11 @@ import (
 // orSummingFirst gives a plan whose partial sums come before its small joins and its dates, if slices then leave much less to send,
 // and the query for it.
 func (p *Plan) orSummingFirst(ctx context.Context, pool *kernel.Pool, q Query, kept Kept) (*Plan, Query, error) {
-	lacksSlices := func(stage *piece.Stage, side int) bool {
-		return slicing.WhyNot(stage, side) != "" || kept(stage, side) < worthForgoing
+	varies := func(stage *piece.Stage, side int) bool {
+		return len(stage.Sides[side].Wholes) > 0 || keepsDate(stage, side)
 	}
-	hindrances := []struct {
-		saving piece.Saving
-		is     func(stage *piece.Stage, side int) bool
-	}{
-		{piece.FullSums, func(stage *piece.Stage, side int) bool {
-			return len(stage.Sides[side].Wholes) > 0 || keepsDate(stage, side)
-		}},
-		{piece.TimeFilters, func(stage *piece.Stage, side int) bool {
-			return filtersTimes(stage.Sides[side]) && lacksSlices(stage, side)
-		}},
-	}
-	for _, h := range hindrances {
-		if slices.Contains(q.Forgo, h.saving) || p.countSums(h.is) == 0 || p.left(q, forOneNight(kept)) < leastLeft {
-			continue
-		}
-		plain := q
-		plain.Forgo = rel.Merge(q.Forgo, []piece.Saving{h.saving}, plainer[0])
-		other, err := Make(ctx, pool, plain)
+	if p.left(q, forOneNight(kept)) >= leastLeft {
+		other, plain, err := p.mended(ctx, pool, q, kept, piece.FullSums, varies)
 		if err != nil {
 			return nil, q, err
 		}
@@ -45,18 +29,38 @@ func (p *Plan) orSummingFirst(ctx context.Context, pool *kernel.Pool, q Query, k
 		if other.countSums(keepsDate) < p.countSums(keepsDate) {
 			now = forOneNight(kept)
 		}
-		if other.countSums(h.is) < p.countSums(h.is) && other.gains(q, kept) && other.left(q, kept) < worthForgoing*p.left(q, now) {
+		if other != p && other.left(q, kept) < worthForgoing*p.left(q, now) {
 			p, q = other, plain
 		}
+	}
+	// These two plans send about the same rows. Their guesses cannot be compared, since one wrong clock makes any range of times look narrow.
+	return p.mended(ctx, pool, q, kept, piece.TimeFilters, func(stage *piece.Stage, side int) bool {
+		return filtersTimes(stage.Sides[side]) && (slicing.WhyNot(stage, side) != "" || kept(stage, side) < worthForgoing)
+	})
+}
+
+// mended gives the plan that forgoes a saving, if fewer of its sums have some flaw and it gains by slices. Otherwise it gives this one.
+func (p *Plan) mended(ctx context.Context, pool *kernel.Pool, q Query, kept Kept, saving piece.Saving, flaw func(*piece.Stage, int) bool) (*Plan, Query, error) {
+	flawed := p.countSums(func(stage *piece.Stage, side int) bool {
+		return q.copied(stage, side) < worthForgoing && flaw(stage, side)
+	})
+	if flawed == 0 || slices.Contains(q.Forgo, saving) {
+		return p, q, nil
+	}
+	plain := q
+	plain.Forgo = rel.Merge(q.Forgo, []piece.Saving{saving}, plainer[0])
+	other, err := Make(ctx, pool, plain)
+	if err != nil || other.countSums(flaw) < flawed && other.gains(q, kept) {
+		return other, plain, err
 	}
 	return p, q, nil
 }
 
-// countSums counts the sides that sum up a table's rows, and pass a test.
+// countSums counts the sides that sum up a table's rows by some key, and pass a test.
 func (p *Plan) countSums(test func(stage *piece.Stage, side int) bool) (n int) {
 	for i, stage := range p.Stages {
 		for number, side := range stage.Sides {
-			if side.Scan != nil && side.Combine != "" && !stage.Single && test(&p.Stages[i], number) {
+			if side.Scan != nil && strings.Contains(side.Combine, "GROUP BY") && test(&p.Stages[i], number) {
 				n++
 			}
 		}

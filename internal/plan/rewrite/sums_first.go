@@ -97,9 +97,7 @@ func (s *summing) putOffTimes(times bool) {
 		return times && cond.NamesDate() && slices.ContainsFunc(rel.Uses(cond), isTime) && !slices.ContainsFunc(rel.Uses(s.byDays(cond, new([]*rel.Column))), isTime)
 	})
 	if len(later) > 0 && !slices.ContainsFunc(rest, s.t.MayFailAsCondition) {
-		scan := *s.rows.Inputs[0] // it reads about the rows that pass, since it skips the splits of other days
-		scan.Size = scan.Size.Times(rel.Exactly(s.rows.Size.Rows / max(1, rel.NewFilter(&scan, rest...).Size.Rows)))
-		s.rows, s.gains = rel.NewFilter(&scan, rest...), true
+		s.rows, s.gains = rel.NewFilter(s.rows.Inputs[0], rest...), true
 		s.steps = slices.Insert(s.steps, 0, step{Node: rel.Node{Op: rel.Filter, Conds: later}})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/job"
 	"braid/internal/decide/slicing"
+	"braid/internal/decide/waves"
 	"braid/internal/kernel"
 	"braid/internal/kernel/duck"
 	"braid/internal/ledger"
@@ -94,11 +95,15 @@ func (f *SliceFinder) hasOwnSeries() bool {
 	return slices.ContainsFunc(f.series(), func(s ledger.Series) bool { return s.Copy == nil })
 }
 
-// Offers gives a stage's, by side. A small job whose sides have no series is spared the search for their reasons.
+// Offers gives a stage's, by side. A small job whose sides have no series is spared the search for their reasons,
+// and nobody asks for those of a table that is too small for a slice.
 //
 // The sides read either their own slices or their tables' copies, whichever leaves less to send. The two have different homes.
 func (f *SliceFinder) Offers(ctx context.Context, stage *piece.Stage, small bool) []job.Offer {
 	if small && !f.hasAnySeries([]piece.Stage{*stage}) && !f.hasCopies(ctx) {
+		if f.scannedBytes(stage) < waves.LeastBytes {
+			return nil
+		}
 		return slices.Repeat([]job.Offer{{WhyNot: "the job is small, and has no slices"}}, len(stage.Sides))
 	}
 	var own, copied []job.Offer
@@ -106,6 +111,18 @@ func (f *SliceFinder) Offers(ctx context.Context, stage *piece.Stage, small bool
 		own, copied = append(own, f.offer(ctx, stage, side)), append(copied, f.copyOffer(ctx, stage, side, true))
 	}
 	return job.BetterOffers(stage, own, copied)
+}
+
+// scannedBytes is the size of the tables that a stage scans.
+func (f *SliceFinder) scannedBytes(stage *piece.Stage) (bytes int64) {
+	for _, side := range stage.Sides {
+		if side.Scan != nil && f.Table(side.Scan.Table) != nil {
+			for _, h := range f.Table(side.Scan.Table).Holdings() {
+				bytes += h.Bytes
+			}
+		}
+	}
+	return bytes
 }
 
 // offer judges the table's units only if the side has a series.
