@@ -100,6 +100,7 @@ func TestAJobSumsFirstOnlyForItsSlices(t *testing.T) {
 	for name, job := range sumsFirstJobs {
 		for _, share := range []float64{0, 0.9} {
 			q := plan.Query{SQL: strings.ReplaceAll(job, "$day", "'2027-01-03'"), Now: now, Tables: tables}
+			q.Forgo = []piece.Saving{piece.Findings} // or this first plan would only wait for the calendar
 			p, forgo, err := plan.ForSlices(t.Context(), pool, q, func(stage *piece.Stage, side int) float64 {
 				if slices.ContainsFunc(stage.Sides[side].Scan.Terms, func(term piece.Term) bool { return strings.Contains(term.SQL, "seen") }) {
 					return 0 // every load has a row from 1970

@@ -31,6 +31,7 @@ func SumFirst(t *rel.Typist, q *rel.Query, times bool) {
 		s := &summing{t: t, group: n, defs: map[*rel.Column]*rel.Expr{}}
 		if s.findSteps(times) && s.divide() && s.addAggregates() && s.findKeys() {
 			s.apply()
+			s.dropStaleFilters(q)
 		}
 	}
 }
@@ -57,6 +58,7 @@ type summing struct {
 
 type step struct {
 	rel.Node
+	was *rel.Node
 	// summed is the input whose rows are summed, and computed has a Project's columns.
 	summed   int
 	computed []*rel.Column
@@ -66,7 +68,7 @@ type step struct {
 func (s *summing) findSteps(times bool) bool {
 	n := s.group.Inputs[0]
 	for n.Op != rel.Scan && (n.Op != rel.Filter || n.Inputs[0].Op != rel.Scan) {
-		one := step{Node: *n}
+		one := step{Node: *n, was: n}
 		switch {
 		case n.Op == rel.Filter:
 		case n.Op == rel.Project && n.Position() == nil && !slices.ContainsFunc(rel.Defs(n.Computed()), (*rel.Expr).Expands):
@@ -307,6 +309,16 @@ func (s *summing) apply() {
 	}
 	n = rel.Extend(rel.NewFilter(n, s.checks...), s.states...)
 	s.group.Inputs, s.group.GroupSpec = []*rel.Node{n}, &rel.GroupSpec{Aggregates: s.outer}
+}
+
+// dropStaleFilters takes away the dynamic filters whose values would come from rows that have now been summed.
+func (s *summing) dropStaleFilters(q *rel.Query) {
+	isStale := func(in rel.JoinInput) bool {
+		return slices.ContainsFunc(s.steps, func(one step) bool { return one.was == in.Join && one.summed == in.Input })
+	}
+	q.Walk(func(n *rel.Node) {
+		n.Dynamic = rel.Keep(n.Dynamic, func(f rel.DynamicFilter) bool { return !slices.ContainsFunc(f.Sources, isStale) })
+	})
 }
 
 // over gives a step's node for another input.
