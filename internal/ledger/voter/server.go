@@ -40,6 +40,7 @@ func startServer(o childOrders, failed chan<- error) (*etcdserver.EtcdServer, er
 	if err != nil {
 		return nil, err
 	}
+	limitAppends(server)
 	if o.MemoDir != "" && !o.Alone { // which answers no peer, and may have an old disk
 		if err := notePositions(server, o.MemoDir, o.Self.Seat); err != nil {
 			return nil, err
@@ -109,7 +110,7 @@ func (o childOrders) config() config.ServerConfig {
 func privateField[T any](pointer any, path ...string) *T {
 	field := reflect.ValueOf(pointer).Elem()
 	for _, name := range path {
-		field = field.FieldByName(name)
+		field = reflect.Indirect(field).FieldByName(name)
 	}
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Convert(reflect.TypeFor[*T]()).Interface().(*T)
 }
