@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -20,7 +19,7 @@ import (
 )
 
 // SlicePriority is that of a slice's job. Every user's job comes first, and so does the copying of stored files.
-const SlicePriority = math.MinInt32 - 1
+const SlicePriority = piece.AheadPriority
 
 // Slices reads and changes series, their homes and their slices.
 type Slices struct{ l *Ledger }

@@ -24,6 +24,12 @@ type Rank struct {
 // IsBackground reports whether the job is to use only what other jobs leave idle.
 func (r Rank) IsBackground() bool { return r.Priority < 0 }
 
+// AheadPriority is that of work which is done ahead of time, and which nobody has asked for. It is below any that a user can give.
+const AheadPriority = math.MinInt32 - 1
+
+// IsAhead reports whether the work may starve. It has none of the turns that keep other work from that, since those are taken from users' jobs.
+func (r Rank) IsAhead() bool { return r.Priority <= AheadPriority }
+
 // Rivals reports whether the job will take enough of the links to matter to another. One in the background takes none from one that is not.
 func (r Rank) Rivals(other Rank) bool {
 	return r.Work >= LongWork && (!r.IsBackground() || other.IsBackground())

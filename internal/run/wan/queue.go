@@ -223,7 +223,11 @@ func (q *queue) next(now stamp, weight int) *batch {
 // choose picks the best parcel of the user whose turn it is, among those of the highest priority.
 func (q *queue) choose(now stamp) *transfer {
 	if q.turn%fairTurn == 0 {
-		oldest := slices.MinFunc(q.ready, func(a, b *transfer) int { return cmp.Compare(a.id, b.id) })
+		asked := q.ready[:sort.Search(len(q.ready), func(i int) bool { return q.ready[i].Rank.IsAhead() })]
+		if len(asked) == 0 {
+			asked = q.ready
+		}
+		oldest := slices.MinFunc(asked, func(a, b *transfer) int { return cmp.Compare(a.id, b.id) })
 		if now-oldest.since > starvingAfter {
 			return oldest
 		}

@@ -114,6 +114,18 @@ func TestALowRankIsSlowedButNotStarved(t *testing.T) {
 	}
 }
 
+func TestWorkAheadTakesNothingFromAUsersJob(t *testing.T) {
+	q := newQueue()
+	ahead := enqueue(q, string(make([]byte, 20_000)), piece.AheadPriority, 0)
+	asked := enqueue(q, string(make([]byte, 100_000)), -1, 0)
+	for asked.offset < asked.Size-1000 {
+		q.next(2*starvingAfter, 1000)
+	}
+	if ahead.offset != 0 {
+		t.Errorf("it got %d bytes", ahead.offset)
+	}
+}
+
 func TestAFileQueuedTwiceIsAskedAboutTheSecondTime(t *testing.T) {
 	q, text := newQueue(), string(make([]byte, worthAsking))
 	enqueue(q, text, 0, 0)

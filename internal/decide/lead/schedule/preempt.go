@@ -237,7 +237,7 @@ func (w *work) wantsStandIn(now time.Duration) bool {
 // running again, if its job is next in line. Between urgent jobs that come and go, such
 // a task always finds a free slot, and so would never be started on the quota.
 func (d *dispatcher) shelter() {
-	q, starving := &d.shares.forStarving, starvingAmong(waitingAmong(d.jobs))
+	q, starving := &d.shares.forStarving, starvingAmong(waitingAmong(protectedAmong(d.jobs)))
 	if len(starving) == 0 || starving[0].longestSlice == 0 {
 		return
 	}

@@ -97,7 +97,7 @@ func serve(lines []line, yield func(*turn) bool) bool {
 // cannot use up another's turns, and within a pool the longest wait first. The starving jobs' quota would
 // not do: it goes to the oldest job, which may be in no need, and every job behind that one could wait for as long as it lives.
 func (d *dispatcher) neglectedTurns() (turns []turn) {
-	for _, a := range d.jobs {
+	for _, a := range protectedAmong(d.jobs) {
 		if a.passedOver >= neglectedAfter && !a.needsLongTurns() {
 			turns = append(turns, turn{job: a, quota: &d.shares.forNeglected})
 		}
@@ -109,7 +109,7 @@ func (d *dispatcher) neglectedTurns() (turns []turn) {
 }
 
 func (d *dispatcher) starvingTurns() (turns []turn) {
-	waiting := waitingAmong(d.jobs)
+	waiting := waitingAmong(protectedAmong(d.jobs))
 	if len(waiting) < 2 {
 		return nil
 	}
@@ -117,6 +117,15 @@ func (d *dispatcher) starvingTurns() (turns []turn) {
 		turns = append(turns, turn{job: a, quota: &d.shares.forStarving})
 	}
 	return turns
+}
+
+// protectedAmong lists the jobs that may not starve. Work that is done ahead may, for as long as another job wants a slot.
+func protectedAmong(jobs []*job) []*job {
+	isAhead := func(a *job) bool { return a.Rank().IsAhead() }
+	if !slices.ContainsFunc(jobs, isAhead) || !slices.ContainsFunc(jobs, func(a *job) bool { return a.wantsSlots() && !isAhead(a) }) {
+		return jobs
+	}
+	return slices.DeleteFunc(slices.Clone(jobs), isAhead)
 }
 
 // needsLongTurns reports whether a brief turn would be lost on the job, as it finishes no tasks or they are evicted when paused.

@@ -241,6 +241,17 @@ func TestPriorityAndDeadlineComeFirstButStarveNobody(t *testing.T) {
 	}
 }
 
+func TestWorkAheadTakesNoSlotFromAUsersJob(t *testing.T) {
+	r := newRace(4)
+	r.enter("slice", piece.Rank{Priority: piece.AheadPriority, Work: 30, Seq: 1}, time.Second)
+	r.run(5 * time.Second)
+	r.enter("backfill", piece.Rank{Priority: -1, Work: 30, Seq: 2}, time.Second)
+	r.run(5 * time.Second)
+	if r.run(time.Minute); r.used["slice"] > 0 {
+		t.Errorf("the slots' time went so: %v", r.used)
+	}
+}
+
 func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {
 	r := newRace(1)
 	r.enter("large", piece.Rank{Work: 30, Seq: 1}, time.Hour)
