@@ -33,18 +33,44 @@ func (r *Router) groupsFor(st *stage, samples []sample.Share) int {
 	if r.config.Family != nil {
 		return usual // nobody waits for it, and each part is an entry in the ledger and a file for every later job to read
 	}
+	crossing := total
+	if st.ReadsSlices() && st.IsOutput() {
+		crossing = max(0, total-sum(r.Homing.keptBySite(st)))
+		usual = min(usual, max(sample.Fewest(total), sample.Groups(crossing), r.groupsAmongSlices(st)))
+	}
 	pace := float64(groupsPerSecond)
 	if r.willAsk(st, samples, seconds) {
 		pace = 0 // each hop takes three files and four tasks, whose fixed costs outweigh the shorter waits
 	} else if !st.alone() {
 		pace = min(pace, float64(r.slots())/slotsPerGroup)
 	}
-	groups := max(usual, min(int(pace*seconds), timesUsual*usual, int(total/sample.Smallest), finest))
+	groups := max(usual, min(int(pace*seconds), timesUsual*usual, int(crossing/sample.Smallest), finest))
 	// Every reduce reads the wholes anew. That should not dwarf the reading of its own group.
 	if wholes := st.wholeBytes(); wholes > 0 {
 		groups = min(groups, max(int(broadcastRatio*total/wholes), sample.Fewest(total), groupsPerSlot*r.slots()))
 	}
 	return groups
+}
+
+// groupsAmongSlices is as many as an output needs for rows that are at their homes. To pack a group's part, and again to unpack it,
+// a task decodes each slice's parts that overlap the group. So more groups than a slice has parts multiply that work,
+// which pays only while slots are idle (journal/chains.md).
+func (c *cluster) groupsAmongSlices(st *stage) int {
+	groups := c.slots()
+	if !st.alone() {
+		groups /= slotsPerGroup
+	}
+	for _, slice := range st.Slices() {
+		groups = max(groups, len(slices.DeleteFunc(slice.Readers, func(site int) bool { return site < 0 })))
+	}
+	return groups
+}
+
+func sum(sizes []int64) (all int64) {
+	for _, size := range sizes {
+		all += size
+	}
+	return all
 }
 
 // wholeBytes is the size of the earlier stages that a stage's reduce reads.
