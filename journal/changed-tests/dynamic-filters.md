@@ -6,4 +6,7 @@ The planner refused the same query before, and no seed was changed.
 
 `TestEveryFieldIsInTheRecipeButThoseThatDecideNoRow` lists `Stage.Summary` among the fields that a recipe leaves out. It is a query on a finished part, and changes no row.
 
-Nobody but the author has checked this yet.
+## Check
+
+Another model, which wrote none of this, read the diffs. `TestMutatedQueries` accepts one refusal more, so it is looser by that case. But the old test was wrong: docs/sql.md lists the refusal, and the new case checks each of its conditions in the query's tree. No answer is excused.
+The recipe's test is as strict, and the marked values are now looked for in summaries too.

@@ -7,3 +7,8 @@
 - `TestAnHeirDoesNotLeaveItsCopiesToTheRepair` counts the repair's copies in a node's whole log, and not in its last 10,000 lines, since the debug level now logs more. It demands few copies, so it is stricter.
 
 No fault, limit or verdict is changed.
+
+## Check
+
+Another model, which wrote none of this, read the diffs. They are as strict. The fourteen copies were equal line for line, and differed from the shared set-up only in the doctor's jobs, which are kept, and in not waiting for voters. `await_voters` demands an exact count.
+Those scripts no longer meet a cluster whose voters are still being seated, which none of them set out to test.

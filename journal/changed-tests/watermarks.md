@@ -4,3 +4,7 @@
 The test loads three batches first. The ten that follow must still cost nothing, and the counts that it wants are the same.
 
 `check/bugs/plain.py` knows three more reasons for which a job waits. No reproduction's expectation changed.
+
+## Check
+
+Another model, which wrote none of this, read the diffs. It is as strict for the batches after the third: it still counts looks, and wants the same numbers. It no longer shows that the second and third batches wake no job, since they now must.
