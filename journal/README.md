@@ -167,6 +167,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The security claims, one by one](security-claims.md): what was run against each, and the four that were false
 - [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
 - [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found
+- [Safer defaults](safer-defaults.md): what refusing each doubtful input would take, and why none was built yet
 - [Testers' reports](testers): what independent testers (models) tried after 0e9a68e2, what held, and their untried leads
 - [The failures of a recorded check](last-recorded-check.md): why twelve of sixteen seeds failed, and the two bugs behind some of them
 - [Runs of CI](ci-runs.md): every full run since 0e9a68e2, and the cause of each failure

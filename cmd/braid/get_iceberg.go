@@ -26,7 +26,7 @@ func (s *session) saveToTable(ctx context.Context, out *api.Output, to string, r
 	var fetched *client.Download
 	write := lake.Write{
 		Location: to, Catalog: table, Job: out.Job.Id, Submitted: out.Job.Submitted.AsTime(), Version: out.TableVersion,
-		Columns: api.Columns(out.Columns), Partial: out.Job.Shortfalls(), Replace: replace, Pool: pool,
+		Columns: api.Columns(out.Columns), Partial: out.Job.Shortfalls(), Warnings: out.Job.Warnings, Replace: replace, Pool: pool,
 		Fetch: func(ctx context.Context) (parts []string, dir string, err error) {
 			go kernel.StartClerk(ctx, pool)
 			if fetched, err = s.Download(ctx, out, "", to); err != nil {

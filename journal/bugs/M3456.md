@@ -10,6 +10,7 @@ Status: fixed
 ## The fix
 
 A partial output goes to an Iceberg table or a store only with `--allow-partial`. The snapshot's summary and the table's properties then have `braid.partial`, and the property stays until a whole output replaces the rows.
+A job's warnings, such as that it read only up to a watermark, are in the summary as `braid.warnings`.
 A local file still gets only the warning, since its reader is the command's user.
 
 ## The test

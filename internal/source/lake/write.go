@@ -44,8 +44,9 @@ type Write struct {
 	// Version rises whenever the rows of a SQL table change, since its Job stays the one that created it.
 	Version int64
 	Columns []piece.Column
-	// Partial says what the output lacks, if anything. Readers of the table are told.
-	Partial string
+	// Partial says what the output lacks, if anything, and Warnings what it may lack. Readers of the table are told.
+	Partial  string
+	Warnings []string
 	// Replace removes all the table's rows in the same commit.
 	Replace bool
 	Pool    *kernel.Pool

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/apache/iceberg-go"
 	"github.com/google/uuid"
@@ -183,6 +184,9 @@ func (s newSnapshot) summary() map[string]string {
 	summary := map[string]string{"operation": s.operation(), "engine-name": "braid", "braid.job": s.Job}
 	if s.Partial != "" {
 		summary[partialMark] = s.Partial
+	}
+	if len(s.Warnings) > 0 {
+		summary["braid.warnings"] = strings.Join(s.Warnings, "\n")
 	}
 	for name, n := range added {
 		if n > 0 {

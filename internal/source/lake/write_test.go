@@ -210,6 +210,16 @@ func TestAPartialOutputMarksItsTableUntilAWholeOneReplacesIt(t *testing.T) {
 	}
 }
 
+func TestAJobsWarningsAreInItsSnapshot(t *testing.T) {
+	r, c := newWriteRig(t), newCatalog(t, keyField, "")
+	w := r.output(c, 1, "BIGINT", "1")
+	w.Warnings = []string{"the job read no later rows", "some rows have expired"}
+	must(w.Run(t.Context()))
+	if summary := c.snapshots[0]["summary"].(map[string]string); summary["braid.warnings"] != "the job read no later rows\nsome rows have expired" {
+		t.Errorf("the summary is %v", summary)
+	}
+}
+
 func TestAStatementsMarkersAreNotWrittenAsRows(t *testing.T) {
 	r, c := newWriteRig(t), newCatalog(t, keyField, "")
 	w := r.output(c, 1, "BIGINT", "")
