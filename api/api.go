@@ -58,6 +58,9 @@ func (j *Job) Caveats() []string {
 	return caveats
 }
 
+// EveryType, among a request's value_types, fails its job if any column has changed.
+const EveryType = "*"
+
 // CallHeader has a random id that all tries at one request share. Once one of them has been
 // answered, the others change nothing, however late they arrive.
 const CallHeader = "Braid-Call"

@@ -19,6 +19,8 @@ type WrittenValues struct {
 	Strings bool `cbor:"2,keyasint,omitempty"`
 	// Columns has those of each table at submission.
 	Columns map[string][]piece.Column `cbor:"3,keyasint,omitempty"`
+	// All says that the statement suits no other type of any column.
+	All bool `cbor:"4,keyasint,omitempty"`
 }
 
 // For notes the columns of the tables that a statement is bound to.
@@ -26,7 +28,7 @@ func (v *WrittenValues) For(tables []tabledb.Table) *WrittenValues {
 	if v == nil {
 		return nil
 	}
-	bound := &WrittenValues{v.Types, v.Strings, map[string][]piece.Column{}}
+	bound := &WrittenValues{v.Types, v.Strings, map[string][]piece.Column{}, v.All}
 	for _, t := range tables {
 		bound.Columns[t.Name] = t.Columns
 	}
@@ -45,8 +47,8 @@ func (v *WrittenValues) Check(tables []tabledb.Table) error {
 				continue
 			}
 			_, isOtherKind := tabledb.Agree([]piece.Column{was}, t.Columns[i:i+1])
-			if v.Strings && (isOtherKind != nil || sqltext.Has(was.Type, textfile.NoType)) || slices.ContainsFunc(v.Types, func(typ string) bool { return sqltext.Has(was.Type, typ) }) {
-				return fmt.Errorf("column %s of table %s was %s when this statement's values were sent, and is now %s; nothing has changed, so send the statement again",
+			if v.All || v.Strings && (isOtherKind != nil || sqltext.Has(was.Type, textfile.NoType)) || slices.ContainsFunc(v.Types, func(typ string) bool { return sqltext.Has(was.Type, typ) }) {
+				return fmt.Errorf("column %s of table %s was %s when this statement was sent, and is now %s; nothing has changed, so send the statement again",
 					was.Name, t.Name, was.Type, t.Columns[i].Type)
 			}
 		}

@@ -65,6 +65,9 @@ func (s *session) define(ctx context.Context, tag string, sent origin, sql, quer
 		return nil, unlessSentBefore(ctx, s, err)
 	}
 	req := &api.SubmitRequest{Sql: sql, RequestId: s.requests.take(s.settings[resendSetting]), ValueTypes: sent.valueTypes}
+	if s.settings[fixedTypesSetting] == "on" {
+		req.ValueTypes = []string{api.EveryType}
+	}
 	req.CheckedStrings = query != "" && s.mayRound != ""
 	if req.RequestId != "" && sent.sql != "" {
 		req.SourceDigest = fmt.Sprintf("%x", sha256.Sum256([]byte(sqltext.OneLine(sent.sql))))

@@ -33,6 +33,9 @@ const (
 	// that reason, so turn it on only where a marked estimate is better than a delay. The gain was not measured. See
 	// journal/late-sites.md.
 	partialSetting = "braid.allow_partial"
+	// fixedTypesSetting fails a statement if a column of its input changes its type before the job has that input. It is for a client that has
+	// shaped its target by those types and can start again, as dbt's adapter does. Others would only lose the statement. See journal/bugs/M3461.md.
+	fixedTypesSetting = "braid.fixed_types"
 	// resendSetting lets a client that has lost its connection send its statements again; see resend.go.
 	resendSetting   = "braid.resend_id"
 	zoneSetting     = "TimeZone"
@@ -45,6 +48,7 @@ const (
 
 var definitions = []definition{
 	{partialSetting, "off", false, onOrOff},
+	{fixedTypesSetting, "off", false, onOrOff},
 	{resendSetting, "", false, anything},
 	{zoneSetting, "UTC", true, zoneName},
 	{timeoutSetting, "0", false, duration},

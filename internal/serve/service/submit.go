@@ -309,7 +309,7 @@ func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, er
 	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
 	spec.Night, spec.AnyDates, spec.SourceDigest = nightOf(req.Params), req.AnyDates, fmt.Sprintf("%.64s", req.SourceDigest)
 	if len(req.ValueTypes) > 0 || req.CheckedStrings {
-		spec.Values = &ledger.WrittenValues{Types: req.ValueTypes, Strings: req.CheckedStrings}
+		spec.Values = &ledger.WrittenValues{Types: req.ValueTypes, Strings: req.CheckedStrings, All: slices.Contains(req.ValueTypes, api.EveryType)}
 	}
 	spec.SubmittedWith = each(req.SubmittedWith, syntax.Fold)
 	if req.Deadline != nil {

@@ -1,4 +1,5 @@
 import re
+from collections.abc import Callable
 from decimal import Decimal
 
 import agate
@@ -83,6 +84,20 @@ class BraidAdapter(SQLAdapter):
         return had, comes, holds if any(family.fullmatch(had) and family.fullmatch(holds) for family in FAMILIES) else had
 
     @available
+    def again_if_types_change(self, caller: Callable[[], str]) -> str:
+        """Runs the body of a call block, and again if its statement finds that a source has widened meanwhile."""
+        connection = self.connections.get_thread_connection()
+        settings = connection.handle.settings
+        for _ in range(MOST_WIDENINGS):
+            try:
+                return caller()
+            except DbtRuntimeError as error:
+                if TYPES_CHANGED not in str(error):
+                    raise
+                connection.handle.settings = settings  # the failure has ended the session, and the next needs what the hooks had set
+        return caller()
+
+    @available
     def undo_on_failure(self, statements, caller):
         """Runs the body of a call block, and the statements if that fails. Jinja cannot catch an error."""
         try:
@@ -127,6 +142,7 @@ class BraidAdapter(SQLAdapter):
         return exact_column(column, type_, answer[0][0], values)
 
 
+MOST_WIDENINGS, TYPES_CHANGED = 5, "when this statement was sent, and is now"
 # A column widens only within one of these. So nothing becomes text or gains a time zone, and a decimal stays exact.
 FAMILIES = [re.compile(names, re.DOTALL) for names in (
     r"\w*INT|U?INTEGER|FLOAT|DOUBLE", r"\w*INT|U?INTEGER|DECIMAL\(\d+,\d+\)", r"DATE|TIMESTAMP(?:_\w+)?", r"TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ_NS",

@@ -13,9 +13,22 @@
   {% do braid_check_config() %}
   {% do braid_run_pre_hooks() %}
   {% do braid_revoke_others(relation) %}
+  {% call adapter.again_if_types_change() %}
+    {% do braid_write_rows(existing, relation, strategy) %}
+  {% endcall %}
+  {% do braid_drop_leftover(make_backup_relation(relation, 'table')) %}
+  {{ run_hooks(post_hooks, inside_transaction=True) }}
+  {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% do braid_grant(relation) %}
+  {{ return({'relations': [relation]}) }}
+{% endmaterialization %}
+
+{# The statement's job may wait for a load, or list attached files, that widens a source once more. It then fails before it has changed anything. #}
+{% macro braid_write_rows(existing, relation, strategy) %}
   {% set columns, checks, undo = braid_apply_schema_changes(existing, relation, sql) %}
   {% set source = '(\n' ~ sql ~ '\n)' %}
   {% call adapter.undo_on_failure(undo) %}
+    {% do run_query('set braid.fixed_types = on') %}
     {% call statement('main') -%}
       {{ config.get('sql_header') or '' }}
       {{ strategy({
@@ -26,12 +39,8 @@
       }) }}
     {%- endcall %}
   {% endcall %}
-  {% do braid_drop_leftover(make_backup_relation(relation, 'table')) %}
-  {{ run_hooks(post_hooks, inside_transaction=True) }}
-  {{ run_hooks(post_hooks, inside_transaction=False) }}
-  {% do braid_grant(relation) %}
-  {{ return({'relations': [relation]}) }}
-{% endmaterialization %}
+  {% do run_query('set braid.fixed_types = off') %}
+{% endmacro %}
 
 {# Gives the query's columns, unless on_schema_change is ignore. A view shows them without running the query.
    It also gives the checks of braid_widen, and the statements that undo a change which loses values, since the model may yet fail. #}
