@@ -15,8 +15,10 @@ const (
 	// A key is chosen if jobs shuffle by it so many bytes for each byte that is loaded, and is given up below the lesser share.
 	// Jobs combine their rows better at the homes, so the same jobs count for less once they read a copy.
 	chosenShare, keptShare = 0.25, 0.06
-	// MostChosen keys cover nearly all that more would.
-	MostChosen = 2
+	// leastValues let a key's ranges be spread evenly over the sites.
+	leastValues = 256
+	// mostChosen keys cover nearly all that more would.
+	mostChosen = 2
 	// Faded runs count as one from onceRuns, and as a habit from twiceRuns.
 	onceRuns, twiceRuns = 0.5, 1.5
 	// shortDays is the longest window that is copied for a job which has run only once.
@@ -144,12 +146,13 @@ type Choice struct {
 	Share  float64
 }
 
-// Choose picks keys among the columns that may be one, the best first. Each counts only the shuffles that those before it do not serve.
-// Copied has the keys that the table is copied by now, which are not given up lightly.
-func (u Use) Choose(units []Unit, copied []string, mayBeKey func(column string) bool) (chosen []Choice) {
+// Choose picks keys, the best first. Each counts only the shuffles that those before it do not serve.
+// Copied has the keys that the table is copied by now, which are not given up lightly. Values counts those of a column, or gives 0
+// if it cannot be a key. Of columns that serve about the same shuffles, the one with more values is spread more evenly.
+func (u Use) Choose(units []Unit, copied []string, values func(column string) int64) (chosen []Choice) {
 	loaded := float64(u.Loaded) + float64(max(0, u.loadedSince(units)-u.Daily)) // tonight's jobs will read today's loads
 	left := slices.Clone(u.Shuffles)
-	for len(chosen) < MostChosen {
+	for len(chosen) < mostChosen {
 		var best Choice
 		var bestScore float64
 		for _, s := range left {
@@ -161,8 +164,11 @@ func (u Use) Choose(units []Unit, copied []string, mayBeKey func(column string) 
 					runs = onceRuns
 				}
 				share := float64(sum.Bytes) / max(loaded, 1)
-				if share >= least && sum.Runs >= runs && sum.Bytes >= 2*LeastBytes && share/least > bestScore && mayBeKey(column) {
-					best, bestScore = Choice{column, share}, share/least
+				if share < least || sum.Runs < runs || sum.Bytes < 2*LeastBytes {
+					continue
+				}
+				if count := values(column); count >= leastValues && share/least*math.Log(float64(count)) > bestScore {
+					best, bestScore = Choice{column, share}, share/least*math.Log(float64(count))
 				}
 			}
 		}

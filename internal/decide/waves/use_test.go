@@ -1,6 +1,7 @@
 package waves
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ func (w *useWorld) night(named bool, shares map[string]float32) {
 		w.Use = w.Plus(Use{Shuffles: []Shuffle{{Columns: strings.Fields(columns), Days: 1, Bytes: share * (1 << 30), Runs: 1, Named: named}}})
 		w.Use = w.Through(int64(n+1), w.units, w.now)
 	}
-	chosen := w.Choose(w.units, w.copied, func(column string) bool { return column != "region" })
+	chosen := w.Choose(w.units, w.copied, func(column string) int64 { return cmp.Or(map[string]int64{"region": 20, "depot": 300}[column], 1e6) })
 	w.copied = nil
 	for _, c := range chosen {
 		w.copied = append(w.copied, c.Column)
@@ -37,6 +38,7 @@ func TestKeysAreChosenByWhatTheySpare(t *testing.T) {
 	for want, shares := range map[string]map[string]float32{
 		"[]":            {"gateway": 0.1, "region": 2},
 		"[sensor]":      {"sensor": 0.2, "depot sensor": 0.3, "depot": 0.1},
+		"[sku]":         {"depot sku": 0.5, "depot": 0.02},
 		"[card]":        {"card region": 0.5},
 		"[order buyer]": {"order": 1, "buyer": 0.5, "part": 0.4},
 	} {

@@ -32,6 +32,8 @@ type Finished struct {
 	// Query, with all that was observed, and Slices are set unless the job made a slice.
 	Query  plan.Query
 	Stages []piece.Stage
+	// Held has the bytes of all sites' pieces, by stage. Query has those only of stages that the planner was asked about again.
+	Held map[piece.ID]int64
 	Slices *SliceFinder
 }
 
@@ -39,17 +41,19 @@ type Finished struct {
 func (a *attempt) finished() (tell func()) {
 	f := Finished{Job: a.record, Sent: a.driver.Traffic().Total(), Took: a.term.now() - a.queuedAt, Input: a.input, Query: a.query, Slices: a.slices}
 	f.Query.Observed, f.Query.Forgo = a.driver.Observed(), a.config.Forgone(a.term.atlas.Rules)
-	f.Stages, f.LinksBind, f.ReadSlices = a.stages, job.LinksBind(a.term.atlas), slices.ContainsFunc(a.driver.Status(false).Stages, readsSlices)
+	f.Stages, f.LinksBind, f.Held = a.stages, job.LinksBind(a.term.atlas), map[piece.ID]int64{}
+	for _, stage := range a.driver.Status(false).Stages {
+		f.ReadSlices = f.ReadSlices || slices.ContainsFunc(stage.Reuse, func(side job.Reuse) bool { return side.Slices > 0 })
+		for _, site := range stage.Sites {
+			f.Held[stage.ID] += site.Held
+		}
+	}
 	return func() {
 		matters := f.Job.IsSlice() || f.Slices != nil && f.Query.Program == nil && (f.Sent >= waves.LeastBytes || f.ReadSlices || f.Slices.hasAnySeries(f.Stages))
 		if matters && a.term.Finished != nil {
 			a.term.Finished(f)
 		}
 	}
-}
-
-func readsSlices(stage job.StageStatus) bool {
-	return slices.ContainsFunc(stage.Reuse, func(side job.Reuse) bool { return side.Slices > 0 })
 }
 
 // Waiting lists the jobs that this office drives, and that have no pin yet.

@@ -58,7 +58,11 @@ func (w *wantedCopy) isHeldBy(s ledger.Series) bool {
 
 // tendCopies takes the series that are copies.
 func (r *round) tendCopies(ctx context.Context, policy keep.Policy, have []ledger.Series) (chores []*chore, _ error) {
-	c := copier{round: r, policy: policy, busySince: sync.OnceValue(func() time.Time { return r.busy.since(ctx, r.Ledger.Local(), r.now) })}
+	c, before := copier{round: r, policy: policy}, r.busy
+	r.busy, c.busySince = time.Time{}, sync.OnceValue(func() time.Time {
+		r.busy = busySince(ctx, r.Ledger.Local(), before, r.now)
+		return r.busy
+	})
 	wanted, err := c.wanted(ctx, have)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package slicer
 // This file has what the lead that tends the series remembers between its rounds. A new lead only waits a little longer.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -11,19 +12,13 @@ import (
 	"braid/internal/ledger"
 )
 
-// A busySpell is the time through which every look has found users' jobs running.
-type busySpell struct{ began, seen time.Time }
-
-func (b *busySpell) since(ctx context.Context, book *ledger.Ledger, now time.Time) time.Time {
+// busySince gives the time since which every round has found users' jobs running, given that of the round before.
+func busySince(ctx context.Context, book *ledger.Ledger, before, now time.Time) time.Time {
 	open, _ := book.OpenJobs(ctx) // without them, a wave only begins too soon
 	if !slices.ContainsFunc(open, func(j ledger.Job) bool { return j.State == ledger.Running && !j.IsSlice() }) {
-		*b = busySpell{}
-	} else if now.Sub(b.seen) > lookWithin {
-		*b = busySpell{now, now}
-	} else {
-		b.seen = now
+		return time.Time{}
 	}
-	return b.began
+	return cmp.Or(before, now)
 }
 
 // absences says since when each site that cannot be a home has been so.

@@ -34,7 +34,8 @@ const (
 // A tender makes the rounds.
 type tender struct {
 	*Slicer
-	busy  busySpell
+	// busy is as busySince gave it in the last round, or zero if that did not ask.
+	busy  time.Time
 	away  absences
 	turns map[piece.ID]turns // by family
 }

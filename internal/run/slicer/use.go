@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -105,7 +106,10 @@ func (s *Slicer) noteUse(ctx context.Context, f driver.Finished) {
 		stage := &f.Stages[n]
 		var scans []scan
 		for i := range stage.Sides {
-			size := sideBytes(f.Query, stage, i)
+			size := f.Held[stage.ID]
+			if len(stage.Sides) > 1 {
+				size = sideBytes(f.Query, stage, i)
+			}
 			if size < waves.LeastBytes/2 {
 				continue
 			}
@@ -116,6 +120,7 @@ func (s *Slicer) noteUse(ctx context.Context, f driver.Finished) {
 				} else if !f.ReadSlices { // pieces whose keys lie at one site never cross a link
 					shuffle.Bytes = float32(min(size, f.Sent))
 				}
+				slog.Debug("a job shuffled a table", "job", f.Job.ID, "table", one.Table, "key", shuffle.Columns, "days", shuffle.Days, "bytes", int64(shuffle.Bytes))
 				scans = append(scans, one)
 			}
 		}

@@ -18,8 +18,8 @@ import (
 	"braid/internal/ledger/tabledb"
 )
 
-// leastDistinct values let a key's ranges be spread evenly over the sites.
-const leastDistinct = 256
+// guessedValues are those of a column whose values were not counted.
+const guessedValues = 1 << 16
 
 // KeyUses has what jobs have shuffled of each table, by tabledb.TableID.
 func KeyUses(l *ledger.Ledger) core.Collection[waves.Use] {
@@ -73,19 +73,23 @@ func (k Keys) Choose(table tabledb.Table, series []ledger.Series) []waves.Choice
 	for _, load := range table.Loads {
 		loads = append(loads, waves.Unit{Since: load.Since, Bytes: load.Sum().Bytes})
 	}
-	return k.Uses[id].Choose(loads, copied, func(column string) bool {
-		described, why := slicing.CopyOf(table.Columns, column, k.Rules.OfTable(table.Name))
-		return why == "" && hasManyValues(table, described.Key())
+	return k.Uses[id].Choose(loads, copied, func(column string) int64 {
+		if described, why := slicing.CopyOf(table.Columns, column, k.Rules.OfTable(table.Name)); why == "" {
+			return valuesOf(table, described.Key())
+		}
+		return 0
 	})
 }
 
-// hasManyValues goes by the type if the values were not counted, as those of an Iceberg table are not.
-func hasManyValues(table tabledb.Table, key piece.Column) bool {
-	var distinct int64
+// valuesOf is the most distinct values that one site has. It goes by the type if they were not counted, as an Iceberg table's are not.
+func valuesOf(table tabledb.Table, key piece.Column) (distinct int64) {
 	for _, h := range table.Holdings() {
 		if i := slices.IndexFunc(h.Stats, func(s piece.Stats) bool { return sqltext.SameName(s.Column, key.Name) }); i >= 0 {
-			distinct += h.Stats[i].Distinct
+			distinct = max(distinct, h.Stats[i].Distinct)
 		}
 	}
-	return distinct >= leastDistinct || distinct == 0 && !slices.Contains([]string{"BOOLEAN", "TINYINT", "UTINYINT", "DATE"}, key.Type)
+	if distinct == 0 && !slices.Contains([]string{"BOOLEAN", "TINYINT", "UTINYINT", "DATE"}, key.Type) {
+		return guessedValues
+	}
+	return distinct
 }

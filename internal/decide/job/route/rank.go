@@ -34,9 +34,11 @@ func capacityOf(a *atlas.Atlas) (c capacity) {
 }
 
 // LinksBind reports whether the cluster's links are scarcer than its processors. Only then can sending ahead save time.
+// The slowest site's links end an exchange, which so gets about a third of what all links could carry. A slot maps and reduces at
+// about a third of slotRate, and the two cancel.
 func LinksBind(a *atlas.Atlas) bool {
 	c := capacityOf(a)
-	return c.exchange < c.slots*packRate
+	return c.exchange < c.slots*slotRate
 }
 
 // LooksSmall reports whether a plan's guesses make it a job that is over in a moment on this cluster.
