@@ -17,6 +17,8 @@ type Family struct {
 	Rows int64
 	// Input is the bytes of the series' table at each site. It stands for the sites that have no part in this slice.
 	Input map[piece.Site]int64
+	// Copies says that its series are tables' copies. Those get a slice for every load, and keys that grow get new ranges with each.
+	Copies bool
 }
 
 // A Slice is the input of a slice job, as its samples show it.
@@ -53,15 +55,23 @@ func Choose(f Family, s Slice, net Network) (h piece.Homes, changed bool) {
 		if among == 0 || len(h.Sites[r]) > 0 || sample.Bytes(within) < max(least, sample.Bytes(s.Samples)/crowdedShare) {
 			continue
 		}
-		most := min(rangesPerSite*among, mostRanges-2)
-		keys, bounds := sample.Keys(within), sample.Cut(within, min(net.rangesFor(sample.Bytes(within)), most))
+		most, size := min(rangesPerSite*among, mostRanges-2), sample.Bytes(within)
+		if f.Copies && len(h.Bounds) > 0 {
+			most = min(among, most)
+		} else if f.Copies {
+			size *= copiesFiner
+		}
+		keys, bounds := sample.Keys(within), sample.Cut(within, min(net.rangesFor(size), most))
 		pairs := s.match(sample.Held(within, bounds), most, f.Input, net)
 		h, newest = divide(h, r, slices.Concat(keys[:1], bounds, piece.Bounds{beyond(keys)}), pairs), keys[0]
 	}
 	if newest == nil {
 		return f.Homes, false
 	}
-	return trim(h, newest), true
+	if f.Copies {
+		return trim(h, newest, mostCopyRanges), true
+	}
+	return trim(h, newest, mostRanges), true
 }
 
 // rangesFor divides so many bytes more finely where links are slow. All of a range's second copies cross the one link between its homes,
@@ -138,8 +148,8 @@ func divide(h piece.Homes, r int, edges piece.Bounds, pairs [][]piece.Site) piec
 }
 
 // trim forgets ranges at the end that is further from the new ones, which begin at a key, until few enough are left.
-func trim(h piece.Homes, newest piece.Key) piece.Homes {
-	for len(h.Sites) > mostRanges {
+func trim(h piece.Homes, newest piece.Key, most int) piece.Homes {
+	for len(h.Sites) > most {
 		before := h.Bounds.Group(newest)
 		after := len(h.Sites) - before - slices.IndexFunc(h.Sites[before:], func(sites []piece.Site) bool { return len(sites) == 0 })
 		if last := len(h.Bounds) - 1; before > after {

@@ -12,6 +12,12 @@ const (
 	rangesPerSite = 3
 	// mostRanges bounds a family's record in the ledger.
 	mostRanges = 64
+	// mostCopyRanges keeps the homes of two days of hourly loads at seven sites, if each load has new keys. Rows of
+	// the same keys that come later, or in another table, then still find them.
+	mostCopyRanges = 400
+	// A copy's first slice has about an hour of what jobs will read, so it is divided as if it were copiesFiner times as large.
+	// More would give every later slice parts of a few kilobytes. Source: by hand.
+	copiesFiner = 4
 	// Keys that have no homes get their own once they have a crowdedShare-th of a slice's bytes. Source: by hand.
 	crowdedShare = 3
 	// All homes are chosen afresh for a slice with outgrownRows times the rows that they have, or among outgrownSites times the

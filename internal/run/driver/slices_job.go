@@ -108,6 +108,7 @@ func familyOf(ctx context.Context, book ledger.Slices, id piece.ID, table tabled
 		if series.Family != id {
 			continue
 		}
+		family.Copies = series.Copy != nil
 		published, err := book.Published(ctx, series.Recipe)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,45 @@
+package homes
+
+import (
+	"slices"
+	"testing"
+
+	"braid/internal/base/piece"
+)
+
+func TestACopyWhoseKeysGrowKeepsTheirHomesForTwoDays(t *testing.T) {
+	net := network(5, 7)
+	var h piece.Homes
+	var chosen [][]float64
+	for hour := range 48 {
+		s := slice(hour, 100e6, 7)
+		s.Attempt = piece.Owner(rune(hour))
+		h, _ = Choose(Family{Homes: h, Copies: true}, s, net)
+		chosen = append(chosen, keysAt(h, hour, net))
+	}
+	mean := make([]float64, len(net.Names))
+	for hour, then := range chosen {
+		if now := keysAt(h, hour, net); !slices.Equal(now, then) {
+			t.Fatalf("the keys of hour %d have moved from %.2f to %.2f", hour, then, now)
+		}
+		for site, share := range then {
+			mean[site] += share / float64(len(chosen))
+		}
+	}
+	if !spread(mean) || !spread(chosen[47]) {
+		t.Errorf("the sites have %.2f of all keys, and %.2f of the last hour's", mean, chosen[47])
+	}
+}
+
+func TestASmallFirstSliceOfACopyLeavesRoomForTheRestOfTheDay(t *testing.T) {
+	net := network(5, 7)
+	for _, links := range net.Links {
+		for i := range links {
+			links[i].Rate *= 100 // slow links would have it divided finely anyway
+		}
+	}
+	h, _ := Choose(Family{Copies: true}, slice(1, 1.5e6, 7), net)
+	if shares := keysAt(h, 1, net); !spread(shares) {
+		t.Errorf("the sites have %.2f of the keys", shares)
+	}
+}
