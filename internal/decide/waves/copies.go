@@ -14,6 +14,8 @@ import (
 const (
 	// mostCopying slices of one copy keep the links busy while one of them waits for round trips.
 	mostCopying = 3
+	// leastPause without loads is taken for their end.
+	leastPause = 10 * time.Minute
 	// unreadFor is how long rows stay in a copy after they have come, while no job has shown what it reads.
 	unreadFor = 8 * day * time.Second
 )
@@ -27,6 +29,8 @@ type Copying struct {
 	Began time.Time
 	// Days is as Use.Days gives it.
 	Days int
+	// Pinned is the table's version when jobs last read it.
+	Pinned int64
 	// Room, unless it is 0, is the most bytes of units that the sites' disks can spare for it.
 	Room int64
 	// Dark sites cannot send their units.
@@ -57,11 +61,12 @@ func (c Copying) Plan(now time.Time) (out CopyPlan) {
 			running++
 		}
 	}
-	open := slices.DeleteFunc(slices.Clone(c.Units), func(u Unit) bool {
-		isDue := u.isAfter(end-int64(max(c.Days, 1))*day) || u.Arrived.After(c.Began)
-		return taken[u.Unit] || kept[u.Unit] < 0 || !isDue || slices.Contains(c.Dark, u.Site)
-	})
 	loading := rhythmOf(c.Units, c.Dark, now)
+	start := c.nextStart(end, loading, now)
+	open := slices.DeleteFunc(slices.Clone(c.Units), func(u Unit) bool {
+		willBeRead := u.isAfter(start) || u.Arrived.After(c.Began) && (c.Days == 0 || u.Since > c.Pinned)
+		return taken[u.Unit] || kept[u.Unit] < 0 || !willBeRead || slices.Contains(c.Dark, u.Site)
+	})
 	if out.Gap = loading.gap; running < mostCopying && loading.isDue(open, now) && !loading.yields(c.BusySince(), now) {
 		waves := loading.cut(open, end)
 		out.Begin = waves[:min(len(waves), mostCopying-running)]
@@ -69,6 +74,17 @@ func (c Copying) Plan(now time.Time) (out CopyPlan) {
 		out.Drop = append(out.Drop, i)
 	}
 	return out
+}
+
+// nextStart is where the window of the next jobs is expected to begin. Just after jobs have read a table, its next load will show
+// whether they were the night, and the window moves on. So the window's oldest date waits for that, unless the loads have ended.
+func (c Copying) nextStart(end int64, loading rhythm, now time.Time) int64 {
+	start := end - int64(max(c.Days, 1))*day
+	slides := c.Days > 0 && slices.ContainsFunc(c.Units, func(u Unit) bool { return !u.isAfter(start) })
+	if slides && c.Units[len(c.Units)-1].Since <= c.Pinned && loading.gap > 0 && now.Sub(loading.last) < max(2*loading.gap, leastPause) {
+		return start + day
+	}
+	return start
 }
 
 // A worth has the bytes of every unit of the table. They are negative for those that the copy need not hold.

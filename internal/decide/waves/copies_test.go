@@ -137,6 +137,25 @@ func TestACopyYieldsToTheNightButNotToAClusterThatIsAlwaysBusy(t *testing.T) {
 	}
 }
 
+func TestRowsAreNotCopiedOnceTheLastJobToReadThemHasRun(t *testing.T) {
+	for _, next := range []struct {
+		hour int
+		want int64
+	}{{48, 3 << 20}, {47, 6 << 20}} { // after the night, and after a query that came before the day's last load
+		w := newCopyWorld()
+		w.Days = 1
+		w.loadHours(0, next.hour-1)
+		for _, site := range copySites {
+			w.load(site, hours(next.hour-1, next.hour), 1<<20)
+		}
+		w.Pinned, w.sent = int64(w.loads), 0
+		w.pass(time.Hour)
+		if w.loadHours(next.hour, next.hour+1); w.sent != next.want {
+			t.Errorf("with the load of hour %d, it sent %d bytes", next.hour, w.sent)
+		}
+	}
+}
+
 func TestACopyHoldsWhatJobsRead(t *testing.T) {
 	const daily = 72 << 20
 	w := newCopyWorld()

@@ -70,6 +70,7 @@ type Key struct {
 }
 
 // DaysRead gives the Days of a side that reads some of a table's units.
+// A window that has all of several dates is likely longer than the table is old, and will have one more next time.
 func DaysRead(read, table []Unit, now time.Time) (days int) {
 	end := endOfNewest(table, now)
 	for _, u := range read {
@@ -77,6 +78,9 @@ func DaysRead(read, table []Unit, now time.Time) (days int) {
 			return AllDays
 		}
 		days = max(days, 1, int((end-u.To)/day)+1)
+	}
+	if days > 1 && len(read) == len(table) {
+		days++
 	}
 	return days
 }

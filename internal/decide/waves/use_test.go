@@ -82,6 +82,18 @@ func TestOneLongQueryDoesNotHaveAYearCopied(t *testing.T) {
 	}
 }
 
+func TestAWindowIsCountedInDates(t *testing.T) {
+	var table []Unit
+	for h := range 3 * 24 {
+		table = append(table, Unit{Span: hours(h, h+1)})
+	}
+	for from, want := range map[int]int{71: 1, 48: 1, 47: 2, 24: 2, 0: 4} {
+		if got := DaysRead(table[from:], table, time.Unix(epoch+3*day, 0)); got != want {
+			t.Errorf("the hours from %d on count as %d days", from, got)
+		}
+	}
+}
+
 func TestKeysAreRelatedByJoinsAndByNames(t *testing.T) {
 	uses := []Use{
 		{Table: "lines", Joins: []Join{{Column: "l_order", With: Key{"orders", "id"}}, {Column: "l_part", With: Key{"parts", "id"}}}},

@@ -33,7 +33,7 @@ type Finished struct {
 	Query  plan.Query
 	Stages []piece.Stage
 	// Held has the bytes of all sites' pieces, by stage. Query has those only of stages that the planner was asked about again.
-	Held map[piece.ID]int64
+	Held   map[piece.ID]int64
 	Slices *SliceFinder
 }
 

@@ -129,8 +129,8 @@ func (c *copier) tendCopy(ctx context.Context, w *wantedCopy) (*chore, error) {
 		return nil, err
 	}
 	copying := waves.Copying{
-		Units: w.table.unitsBy(use.Clock), Began: series.Registered, Days: use.Days(w.key().Column), Room: series.Room.Bytes,
-		Dark: tabledb.Except(c.Mesh.Sites(), c.isInReach), BusySince: c.busySince,
+		Units: w.table.unitsBy(use.Clock), Began: series.Registered, Days: use.Days(w.key().Column), Pinned: use.Version,
+		Room: series.Room.Bytes, Dark: tabledb.Except(c.Mesh.Sites(), c.isInReach), BusySince: c.busySince,
 	}
 	var attempts []piece.Owner
 	for _, holder := range w.series {

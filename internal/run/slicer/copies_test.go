@@ -159,4 +159,10 @@ func TestBraidChoosesKeysAndJoinsTheirFamilies(t *testing.T) {
 	}
 	c.Do("a", "policy", "--copies", "declared")
 	c.awaitLogged("a copy is obsolete", 4)
+
+	// The planner takes this rollup for small, and is never told its size.
+	c.Load("a", "notes", "SELECT hash(range) AS parcel, md5(range::VARCHAR) AS note FROM range(30000)")
+	c.Load("b", "notes", "SELECT hash(range) AS parcel, md5(range || 'b') AS note FROM range(30000)")
+	c.Do("a", "submit", "--wait", "--name", "last_notes", "SELECT parcel, max(note) AS note FROM notes WHERE note LIKE '%a%' AND note LIKE '%b%' AND note LIKE '%c%' GROUP BY 1")
+	c.awaitDoctor("a copy of notes by parcel would spare")
 }

@@ -41,7 +41,7 @@ func (s *Slicer) learn(ctx context.Context, policy keep.Policy, f driver.Finishe
 		return s.settleCharge(ctx, policy, f)
 	}
 	s.noteUse(ctx, f)
-	sides, err := s.sidesOf(ctx, f.Slices, f.Query, f.Sent)
+	sides, err := s.sidesOf(ctx, f.Slices, f.Query, f.Sent, f.Held)
 	for _, side := range sides {
 		run := waves.Run{
 			Job: string(f.Job.ID), Name: nameOf(f.Job), Took: f.Took, Submitted: f.Job.Now, Ended: s.Ledger.Now(), Read: side.read,
@@ -62,8 +62,8 @@ func nameOf(j ledger.Job) string {
 }
 
 // sidesOf finds the plan that a job would take if it had slices, and gives those of its sides that have a series or deserve one.
-// Sent is the job's traffic, or 0 if it has not run.
-func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan.Query, sent int64) (sides []side, _ error) {
+// Sent is the job's traffic, or 0 if it has not run. Held is as in a Finished.
+func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan.Query, sent int64, held map[piece.ID]int64) (sides []side, _ error) {
 	if sent == 0 {
 		usual, err := plan.Make(ctx, s.Pool, q)
 		if err != nil {
@@ -82,7 +82,7 @@ func (s *Slicer) sidesOf(ctx context.Context, finder *driver.SliceFinder, q plan
 	}
 	for n := range p.Stages {
 		stage := &p.Stages[n]
-		if s.isCopied(ctx, finder, func(i int) int64 { return sideBytes(q, stage, i) }, stage) {
+		if s.isCopied(ctx, finder, func(i int) int64 { return heldBytes(q, held, stage, i) }, stage) {
 			if err := s.removeSeries(ctx, finder, stage); err != nil {
 				return nil, err
 			}
@@ -126,6 +126,14 @@ func sideBytes(q plan.Query, stage *piece.Stage, i int) int64 {
 		return seen[i].Bytes
 	}
 	return stage.SideBytes[i]
+}
+
+// heldBytes is sideBytes for a stage that has run. Its size is observed only if it has several sides, or other stages depend on it.
+func heldBytes(q plan.Query, held map[piece.ID]int64, stage *piece.Stage, i int) int64 {
+	if size, ran := held[stage.ID]; ran && len(stage.Sides) == 1 {
+		return size
+	}
+	return sideBytes(q, stage, i)
 }
 
 func planBytes(q plan.Query, p *plan.Plan) (sum int64) {

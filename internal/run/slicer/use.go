@@ -106,10 +106,7 @@ func (s *Slicer) noteUse(ctx context.Context, f driver.Finished) {
 		stage := &f.Stages[n]
 		var scans []scan
 		for i := range stage.Sides {
-			size := f.Held[stage.ID]
-			if len(stage.Sides) > 1 {
-				size = sideBytes(f.Query, stage, i)
-			}
+			size := heldBytes(f.Query, f.Held, stage, i)
 			if size < waves.LeastBytes/2 {
 				continue
 			}

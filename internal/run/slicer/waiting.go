@@ -70,7 +70,7 @@ func (w *waiters) expect(ctx context.Context, j ledger.Job, input []tabledb.Tabl
 	if finder == nil {
 		return err == nil, err
 	}
-	sides, err := w.sidesOf(ctx, finder, query, 0)
+	sides, err := w.sidesOf(ctx, finder, query, 0, nil)
 	for _, side := range sides {
 		err = errors.Join(err, w.record(ctx, j, side, func(h waves.History) waves.History {
 			return h.Expecting(string(j.ID), side.read, side.table, float32(side.sent)/float32(side.Bytes))
