@@ -34,6 +34,7 @@ Rows that arrived before their own time are ignored, which also covers a device 
 If an Iceberg writer states its progress, rows are ignored: the Kafka sink knows of a lagging partition, which rows cannot show.
 
 A seal moves the watermark only if it leaves no gap. The first design let any seal do so, and next week's holiday would then have released every job until then.
+A tester then found that the seal of a date in Tokyo's time vouched for nine more hours of UTC (126 of 144 rows). A seal now ends as much sooner as the site's rows begin before their partitions.
 
 `--through` is kept in the table's head. It cannot be a field of a load, since it needs no files and must outlive them. It is a write of its own after the commit, so a loader that dies between the two only makes jobs wait.
 

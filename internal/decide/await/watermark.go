@@ -23,6 +23,8 @@ type Stream struct {
 	Sealed []period.Period
 	// Newest is its latest partition, if those have dates; see NewestOf.
 	Newest Dated
+	// Leads has, for some loads, how long before the start of their first partition their rows begin.
+	Leads []time.Duration
 	// ByRows says that its rows come in the order of their times, give or take Lateness.
 	ByRows   bool
 	Lateness time.Duration
@@ -53,10 +55,17 @@ func (s Stream) Watermark() time.Time {
 	if s.ByRows {
 		mark = later(mark, s.byRows())
 	}
+	// A date by a clock that is ahead of the rows' ends so much sooner. More than a time zone is a stray row.
+	var lead time.Duration
+	for _, shown := range s.Leads {
+		if shown <= farthestZone {
+			lead = max(lead, shown)
+		}
+	}
 	// A seal counts only if it leaves no gap. That of next week's holiday says nothing of the days until then.
 	for _, seal := range slices.SortedFunc(slices.Values(s.Sealed), byStart) {
-		if reached := later(mark, s.Newest.Start); reached.IsZero() || !seal.Start.After(reached) {
-			mark = later(mark, seal.End)
+		if isFirst := mark.IsZero() && s.Newest.Name == ""; isFirst || !seal.Start.After(later(mark.Add(lead), s.Newest.Start)) {
+			mark = later(mark, seal.End.Add(-lead))
 		}
 	}
 	return mark

@@ -48,12 +48,16 @@ func WatermarksOf(t Table) (w await.Watermarks) {
 		byOrigin[t.Loads[i].Origin()] = append(byOrigin[t.Loads[i].Origin()], &t.Loads[i])
 	}
 	for _, site := range feedersOf(t, byOrigin) {
-		w.Add(site, await.Stream{
+		stream := await.Stream{
 			Stated: StatedThrough(t, site), Sealed: sealedPeriods(t, site), Newest: newestPartition(t, site, dates),
 			// A writer that states its progress knows of rows that are still on their way, which those that have come cannot show.
 			ByRows: t.Watermark.ByRows && writersThrough(t, site).IsZero(), Lateness: t.Watermark.Lateness,
 			Local: column.Type != "TIMESTAMP WITH TIME ZONE", Rows: sightingsOf(byOrigin[site], column.Name, dates), Open: openLoadsAt(t, site, dates),
-		})
+		}
+		if len(stream.Sealed) > 0 {
+			stream.Leads = leadsOf(byOrigin[site], column.Name, dates)
+		}
+		w.Add(site, stream)
 	}
 	return w
 }
@@ -138,14 +142,14 @@ func sightingsOf(loads []*Load, column string, dates period.Columns) (rows []awa
 		if len(loads)-i > recentSightings && stats.Max <= latest {
 			continue
 		}
-		second, isWhole := stats.SecondLatest(load.Splits.Rows), load.Sum().Rows >= load.Splits.Rows
+		second := stats.SecondLatest(load.Splits.Rows)
 		texts := []string{stats.Max, second, stats.Min}[:max(0, min(3, load.Splits.Rows-stats.Nulls))]
 		if stats.Inexact {
 			texts = texts[:min(2, len(texts))]
 		}
 		for _, text := range texts {
 			at, ok := timeOfBound(text)
-			if ok && (isWhole || hasPartitionAt(load, at, dates)) {
+			if ok && (isWhole(load) || hasPartitionAt(load, at, dates)) {
 				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(load), Version: load.FirstVersion()})
 				if text == second && !at.After(receivedAt(load)) {
 					latest = max(latest, second)
@@ -155,6 +159,24 @@ func sightingsOf(loads []*Load, column string, dates period.Columns) (rows []awa
 	}
 	return rows
 }
+
+// leadsOf compares the first row of each recent load with its first partition, unless some have left it.
+func leadsOf(loads []*Load, column string, dates period.Columns) (leads []time.Duration) {
+	for _, load := range loads[max(0, len(loads)-recentSightings):] {
+		var starts []time.Time
+		for _, part := range load.Partitions {
+			if p, dated := dates.Parse(part.Name); dated {
+				starts = append(starts, p.Start)
+			}
+		}
+		if first, ok := timeOfBound(statsOf(load, column).Min); ok && len(starts) > 0 && isWhole(load) {
+			leads = append(leads, slices.MinFunc(starts, time.Time.Compare).Sub(first))
+		}
+	}
+	return leads
+}
+
+func isWhole(load *Load) bool { return load.Sum().Rows >= load.Splits.Rows }
 
 func statsOf(load *Load, column string) piece.Stats {
 	for _, s := range load.Stats {

@@ -50,9 +50,13 @@ func literal(e syntax.Node) string { return e.Child("literal").Text("text") }
 
 // showsAtSamples reports whether a condition that holds anywhere in a range must hold at its start, its middle or its end.
 func showsAtSamples(cond syntax.Node, column string, length time.Duration) bool {
-	switch cond.Text("type") {
+	compared := cond
+	if cond.Text("type") == "OPERATOR_NOT" { // the opposite of a bound is a bound too
+		compared = cond.Children("children")[0]
+	}
+	switch compared.Text("type") {
 	case "COMPARE_LESSTHAN", "COMPARE_LESSTHANOREQUALTO", "COMPARE_GREATERTHAN", "COMPARE_GREATERTHANOREQUALTO":
-		left, right := cond.Child("left"), cond.Child("right")
+		left, right := compared.Child("left"), compared.Child("right")
 		if keepsOrder(left, column) && !reads(right, column) || keepsOrder(right, column) && !reads(left, column) {
 			return true
 		}
@@ -108,6 +112,8 @@ func keepsOrder(e syntax.Node, column string) bool {
 	e = workaround.Unwrapped(e)
 	name, args := syntax.Fold(e.Text("function_name")), operands(e)
 	switch {
+	case e.Text("type") == "OPERATOR_COALESCE": // no row in a range lacks its time
+		return isColumn(e.Children("children")[0], column)
 	case len(args) == 1 && (castsTo(e) == "DATE" || castsTo(e) == "BIGINT" || strings.HasPrefix(castsTo(e), "TIMESTAMP") || name == "date" || name == "year"):
 		return keepsOrder(args[0], column)
 	case len(args) == 2 && (name == "date_trunc" || name == "datetrunc" || name == "time_bucket" || name == "timezone"):

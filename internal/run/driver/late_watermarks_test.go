@@ -100,6 +100,7 @@ func (s *streams) question() (filter string, bound time.Time) {
 	text, date, midnight := at.Format(time.DateTime), at.Format(time.DateOnly), at.Truncate(24*time.Hour).Add(24*time.Hour)
 	bounds := map[string]time.Time{
 		"true": {}, "ts >= '" + text + "'": {}, "hour(ts) = 6": {}, "ts > (SELECT max(ts) - INTERVAL 1 DAY FROM t)": {}, "ts < '2031-01-01'": {},
+		"NOT ts >= '" + text + "'": at, "coalesce(ts, '2000-01-01') < '" + text + "'": at,
 		"ts < '" + text + "'": at, "ts BETWEEN '2027-01-01' AND '" + text + "'": at.Add(time.Minute), "ts::DATE = '" + date + "'": midnight,
 		"date_trunc('hour', ts) = '" + at.Truncate(time.Hour).Format(time.DateTime) + "'": at.Truncate(time.Hour).Add(time.Hour),
 	}
@@ -179,5 +180,17 @@ func TestALocalDateBesideTimesInUTCIsGivenItsLateness(t *testing.T) {
 		if mark := tabledb.WatermarksOf(s.table).Sites[0].Time; mark.Before(midnight) != (minute < 15) {
 			t.Errorf("%d minutes after its own midnight, the site's watermark is %v", minute, mark)
 		}
+	}
+}
+
+func TestASealOfAnEasternDateEndsAtItsOwnMidnight(t *testing.T) {
+	s := &streams{table: tabledb.Table{Name: "t", Columns: []piece.Column{{Name: "ts", Type: "TIMESTAMP"}}}}
+	s.table.Watermark = tabledb.Watermark{Column: "ts"}
+	begins := time.Date(2027, 1, 2, 15, 0, 0, 0, time.UTC)
+	s.load("a", []time.Time{begins, begins.Add(20 * time.Hour)})
+	s.table.Loads[0].Partitions[0].Name = "day=2027-01-03"
+	s.table.Seals = []tabledb.Seal{{Site: "a", Partition: "day=2027-01-03"}, {Site: "a", Partition: "day=2027-01-04"}, {Site: "a", Partition: "day=2027-01-06"}}
+	if got, want := tabledb.WatermarksOf(s.table).Sites[0].Time, begins.Add(48*time.Hour); !got.Equal(want) {
+		t.Errorf("the watermark is %v, and not %v", got, want)
 	}
 }
