@@ -18,6 +18,12 @@ A date that comes piece by piece must stay open, and a site that loads each day 
 
 One listing may find a whole day of a stream, so attached partitions are counted by their commits, or by the hours over which their files were written. A first listing of one commit shows nothing. That is taken for a stream only if another site has rows of today in a table partitioned by the rows' time.
 
+A tester who had not written this then tried for short answers. Three were mended: one wrong row after a day's second piece, a site listed once beside a stream that had also stopped, and a log file that grows. These were left, since any rule for them would hold sound nights:
+
+- A month's partition, or none. A nightly batch commits to those many times too, and its last row says no more than a stream's.
+- One label that stops while the site's others go on. A depot that opens at eight would hold each night until then.
+- A date that is dropped and then loaded again in pieces, while the site has later rows.
+
 A job without an upper bound does not wait for an open date, unless a stream has lately fallen behind. Otherwise `SELECT count(*)` would hang after anyone had loaded last year's files in a loop.
 
 The table's outline, by which waiting jobs sleep, now has three loads of each partition instead of one. So a partition wakes them up to three times.

@@ -1,7 +1,7 @@
 # M3221: A missing region stops holding jobs once the days that had it have expired
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -24,15 +24,14 @@ The brief's second promise, and promise 6a. docs/waiting.md: "A site must delive
 
 `history.missingLabels` and `series.gaps` (decide/await/habits.go) learn what is usual only from partitions that the table has now, and only from those before the gap. Expiry (`txn.expire`, ledger/retention.go) keeps no sign of a site's labels.
 
-## The proposed fix
+## The fix
 
-Keep each site's usual labels as they were when the horizon moved, as `skippedBy` does for nights, and start the series from them. That needs a field in the table's head.
-Without one, the third form can be mended alone: if a site's first kept day follows an expired one, it owes the labels of its next three days.
+As retention moves on, each site's first missing partition of each usual label is kept in the table's head (`Retention.Lacking`, decide/await/lacking.go). The label is owed from there until it is back, or the site has sealed three days in a row without it. So a wait goes on, and no new one begins.
 
-## Why it is open
+## What remains
 
-No stored record has a site's labels of an expired day, so the first two forms cannot be fixed without a new disk format.
-The fix of the third form alone was rejected by reasoning, and not built. The day before a new region began has the same kept partitions as a day that lacks an old one, so each new region would stop jobs once that day was the oldest.
-Since [M3223](M3223.md), a day that expires while its label is still awaited counts as skipped.
+The second form is a limit: a table that keeps under three days shows no habit. Keeping the labels of expired days was rejected by reasoning. With so few days, a column whose values come and go would look steady, and would hold every night. Such a table needs `--seal-by` or a stated watermark.
 
-`check/bugs/M3221_missing_region_is_forgotten_as_older_days_expire.py` shows it.
+## The test
+
+`TestALabelStaysOwedOnceTheDaysThatHadItHaveExpired`, and `check/bugs/M3221_missing_region_is_forgotten_as_older_days_expire.py`.

@@ -8,3 +8,8 @@ The test loads three batches first. The ten that follow must still cost nothing,
 ## Check
 
 Another model, which wrote none of this, read the diffs. It is as strict for the batches after the third: it still counts looks, and wants the same numbers. It no longer shows that the second and third batches wake no job, since they now must.
+
+# A negated bound is a bound
+
+`TestAPatternOfIcebergsTimeNamesEveryDayThatTheRestOfTheFilterPasses` had `NOT (seen >= '2027-01-05')` among the conditions that braid cannot decide, and so wanted it to wait for 5 and 6 January, which it excludes. Braid now reads it exactly, which the property test of watermarks checks.
+The same condition written with `IS FALSE` takes its place, with the same expectations.

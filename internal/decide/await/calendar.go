@@ -59,6 +59,8 @@ type Site struct {
 	ByRowTime bool
 	// Skipped are periods that it still owed when retention passed them; see Dates.Skipped.
 	Skipped []string
+	// Lacking are partitions of its usual labels that it owed when retention last moved on; see Dates.Lacking.
+	Lacking []string
 	// Withdrawn are periods that were taken out of the table on purpose. Only a filter that names one needs it again.
 	Withdrawn []string
 	// Expiry is the table's, and the same for all of its sites.

@@ -60,6 +60,9 @@ func (c *Calendar) historyOf(site Site, periods map[string]period.Period, labels
 	if h.signs = sortedSet(slices.Concat(h.active, c.parseAll(site.Empty))); len(h.signs) > 0 {
 		h.earliest = h.signs[0].Start
 	}
+	for _, p := range c.parseAll(site.Lacking) {
+		h.labels = append(h.labels, p.Labels)
+	}
 	h.labels = slices.Compact(slices.Sorted(slices.Values(h.labels)))
 	h.findCover()
 	h.dates, h.parts = arrivalsBy(site.Deliveries, periods, c.columns)
@@ -72,6 +75,7 @@ func (c *Calendar) historyOf(site Site, periods map[string]period.Period, labels
 	partitions = append(partitions, h.onlySealed()...)
 	slices.SortFunc(partitions, func(a, b labelled) int { return byStart(a.period, b.period) })
 	h.gaps, h.lead = slices.Concat(h.missingHours(c.layouts), h.missingLabels(partitions)), leadOf(site, periods)
+	h.gaps = append(h.gaps, h.stillLacking(partitions, c.columns)...)
 	return h
 }
 

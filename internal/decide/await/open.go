@@ -114,12 +114,12 @@ type openPeriods struct {
 }
 
 // shown leaves out of a site's periods those that only a wrong clock may have given: any that has not begun anywhere, and a last one
-// with a single row after one that came in pieces.
+// with a single row after those that came in pieces.
 func (o openPeriods) shown(arrivals []arrival) []arrival {
 	for len(arrivals) > 1 && arrivals[len(arrivals)-1].period.Start.After(o.now.Add(farthestZone)) {
 		arrivals = arrivals[:len(arrivals)-1]
 	}
-	if last := len(arrivals) - 1; last > 0 && arrivals[last].rows < witnesses && arrivals[last-1].isInPieces() {
+	if last := len(arrivals) - 1; last > 0 && arrivals[last].rows < witnesses && comesInPieces(arrivals[:last]) {
 		return arrivals[:last]
 	}
 	return arrivals
@@ -152,11 +152,15 @@ func (o openPeriods) openAt(site history) (open period.Period) {
 }
 
 // mayBeAStream is for a site whose newest period came together with the one before, as in a first listing, which shows nothing of
-// how it delivers. That is taken for piece by piece if another site has rows of a day that is not over, which only a stream has.
+// how it delivers. That is taken for piece by piece if another site has later rows, which came so or are of a day that is not over.
 func (o openPeriods) mayBeAStream(site history, parts []arrival) bool {
 	last := len(parts) - 1
 	return site.ByRowTime && last > 0 && parts[last].load == parts[last-1].load && slices.ContainsFunc(o.sites, func(other history) bool {
-		return other.Name != site.Name && other.ByRowTime && other.activeIn(later(parts[last].period.End, o.now.Truncate(day)), o.now)
+		from := parts[last].period.End
+		if !comesInPieces(other.parts) {
+			from = later(from, o.now.Truncate(day))
+		}
+		return other.Name != site.Name && other.ByRowTime && other.activeIn(from, o.now)
 	})
 }
 

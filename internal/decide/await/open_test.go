@@ -40,12 +40,22 @@ func TestADateThatComesPieceByPieceStaysOpen(t *testing.T) {
 	lagging.WriterStates = true
 	oneWrongRow := inLoads(d4, d4, d4, d5)
 	oneWrongRow.Deliveries[3].Rows = 1
+	afterTwo := inLoads(d3, d3, d3, d4, d4, d5)
+	afterTwo.Deliveries[5].Rows = 1
+	ofIceberg := func(loads ...string) await.Site {
+		site := inLoads(loads...)
+		site.ByRowTime = true
+		return site
+	}
 	morning := hours("2027-01-04", 0, 21)
 	judge(t, []story{
 		{"a stream", atOnce, inLoads(d3, d3, d3, d4), map[string]string{on4: "c: " + d4, "true": "c: " + d4, "day = '2027-01-03'": ""}},
 		{"its first day", atOnce, inLoads(d3, d4, d4, d4), map[string]string{on4: "c: " + d4, "true": ""}},
 		{"it has begun today", atOnce, inLoads(d4, d4, d4, d5), map[string]string{on4: "", "true": "", on5: "c: " + d5}},
 		{"one row says so", atOnce, oneWrongRow, open4},
+		{"one row says so, early in the day", atOnce, afterTwo, open4},
+		{"one listing, beside a stream", ofIceberg(d4, d4, d4), ofIceberg(d2 + " " + d3), map[string]string{"day = '2027-01-03'": "c: " + d3}},
+		{"one listing, beside a nightly batch", ofIceberg(d3, d4), ofIceberg(d2 + " " + d3), map[string]string{"day = '2027-01-03'": ""}},
 		{"rows of a year to come say so", atOnce, inLoads(d4+" day=2028-01-04", d4, d4), open4},
 		{"it says that the day is whole", atOnce, through(inLoads(d4, d4, d4), 24), map[string]string{on4: ""}},
 		{"it says that it is not", atOnce, through(atOnce, 12), open4},

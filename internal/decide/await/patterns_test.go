@@ -29,7 +29,7 @@ func TestAPatternOfIcebergsTimeNamesEveryDayThatTheRestOfTheFilterPasses(t *test
 		"seen::VARCHAR LIKE '2027-01-04 12:%'", "(seen::VARCHAR)[1:10] = '2027-01-04'", "seen::VARCHAR LIKE '2027-01-04 12:2%'",
 		"seen::VARCHAR LIKE (current_date - 1)::VARCHAR || ' 23:59:58%'", "regexp_matches(seen::VARCHAR, '^2027-01-0[34] 0[6-9]')",
 		"strftime(seen, '%d/%m/%Y %H') IN ('03/01/2027 05', '04/01/2027 05')", "split_part(seen::VARCHAR, ' ', 1) = '2027-01-04' AND second(seen) = 7",
-		"seen >= '2027-01-01' AND NOT (seen >= '2027-01-05')", "seen::VARCHAR LIKE (SELECT '2027-01-04 12:%')",
+		"seen >= '2027-01-01' AND (seen >= '2027-01-05') IS FALSE", "seen::VARCHAR LIKE (SELECT '2027-01-04 12:%')",
 		"strftime(seen, '%d.%m.%Y %H:%M') = '04.01.2027 12:34'", toTheMinute + " = '04.01.2027 12.34'", toTheMinute + " IN ('03.01.2027 12.30', '04.01.2027 23.59')",
 		"strftime(seen, '%S%M%H%d%m%y') = '563412040127'", "strftime(seen, '%f%S%M%H%d%m%y') = '000001563412040127'", "seen::VARCHAR LIKE '2027-01-04 12:34:56.789%'",
 		toTheMilli + " = '04.01.2027 12.34.56.789'", toTheMilli + " IN ('03.01.2027 12.00.00.000', '04.01.2027 23.59.59.999')",

@@ -15,19 +15,24 @@ func deliveryOf(load Load, p Partition) await.Delivery {
 	return await.Delivery{Partition: p.Name, Load: load.FirstVersion(), Arrived: receivedAt(&load), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
 }
 
-// withDeliveries gives a listing's partitions their counts. One that is listed anew, as after a compaction, keeps the count that it had.
+// withDeliveries gives a listing's partitions their counts. One that is listed anew, as after a compaction, keeps the count that it
+// had. If its plain files have more rows then, as a log that grows has, that is one more.
 func (l Listing) withDeliveries(partitions []Partition, h History) []Partition {
-	before := map[string]int{}
+	before := map[string]Partition{}
 	for _, old := range h.Latest().Loads {
 		for _, name := range l.Retired[old.ID] {
 			if i, found := findPartition(old.Partitions, name); found {
-				before[name] = max(before[name], old.Partitions[i].Deliveries)
+				before[name] = Partition{Rows: before[name].Rows + old.Partitions[i].Rows, Deliveries: max(1, before[name].Deliveries, old.Partitions[i].Deliveries)}
 			}
 		}
 	}
 	partitions = slices.Clone(partitions)
 	for i, p := range partitions {
-		if n := max(before[p.Name], l.Deliveries[p.Name]); n > 1 {
+		was := before[p.Name]
+		if l.Snapshot == nil && p.Rows > was.Rows && slices.Contains(l.Changed, p.Name) {
+			was.Deliveries++
+		}
+		if n := max(was.Deliveries, l.Deliveries[p.Name]); n > 1 {
 			partitions[i].Deliveries = min(n, await.ManyDeliveries)
 		}
 	}

@@ -33,7 +33,8 @@ func skippedBy(table Table, horizon, now time.Time) map[piece.Site][]string {
 }
 
 // withAwaited records as passed over the days that jobs on a table wait for, and that have expired by r. Nothing is known of the rows
-// that never came, so the bounds of those that did must not rule them out. Table is as it was before any rows expired by r.
+// that never came, so the bounds of those that did must not rule them out. It also records the labels that they wait for.
+// Table is as it was before any rows expired by r.
 func withAwaited(t *Txn, r Retention, table Table, now time.Time) (Retention, error) {
 	if !table.WaitsByPartitions() {
 		return r, nil
@@ -53,6 +54,10 @@ func withAwaited(t *Txn, r Retention, table Table, now time.Time) (Retention, er
 		if r.HasExpired(name) && !r.isWithin(table.Retention.Gone, name) {
 			settled = append(settled, Partition{Name: name})
 		}
+	}
+	r.Lacking = dates.Lacking(r.HasExpired)
+	for site, names := range r.Lacking {
+		r.Lacking[site] = names[:min(len(names), mostSkipped)]
 	}
 	r.Gone, r.PassedOver = r.withDays(r.Gone, settled), r.withDays(r.PassedOver, settled)
 	return r, nil
@@ -105,6 +110,7 @@ func HistoriesOf(table Table) []await.Site {
 		site.Sealed = append(site.Sealed, seal.Partition)
 	}
 	for i := range sites {
+		sites[i].Lacking = table.Retention.Lacking[sites[i].Name]
 		sites[i].Through, sites[i].WriterStates = StatedThrough(table, sites[i].Name), !writersThrough(table, sites[i].Name).IsZero()
 	}
 	for name, partition := range table.Retention.Began {

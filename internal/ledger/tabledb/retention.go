@@ -57,6 +57,8 @@ type Retention struct {
 	Horizon time.Time `cbor:"Horizon,omitzero"`
 	// Skipped has the nights that each site owed when the horizon passed them, if a second date may have kept their rows.
 	Skipped map[piece.Site][]string `cbor:"1,keyasint,omitempty"`
+	// Lacking has the partitions of usual labels that each site owed then, since the days that showed the habit may be gone.
+	Lacking map[piece.Site][]string `cbor:"300,keyasint,omitempty"`
 	// DayFiles counts each site's files, and DayRows sums up weightedRows, of the newest days that have expired,
 	// by their numbers since 1970. Both leave out what expired under disk format 10 or less.
 	DayFiles map[piece.Site]map[int64]int64 `cbor:"2,keyasint,omitempty"`
