@@ -51,6 +51,8 @@ Taking the bound from the syntax would have needed a second analysis of casts, `
 
 ## Reading up to the lowest watermark
 
+The first design never made a job without a bound wait. That gave short answers through staging tables ([M3423](bugs/M3423.md)), so it now waits for the last midnight.
+
 The cutoff is stored in the job's pin, and the planner turns each reading of the table into a subquery with that filter. So slices, copies and shared maps see an ordinary condition, and are exact without knowing of it. The price is that such a job's recipe changes with the cutoff, so it reads no slices unless the column is the partitions' date. No filter is added if no row is that late.
 Pinning only the loads below the watermark was rejected, since a load straddles it. Direct reads serve only outputs, which were cut when they were made.
 

@@ -8,13 +8,14 @@ import warnings
 from datetime import UTC, datetime, time, timedelta
 
 import pyarrow
-from plain import LACKS_INPUT, plain
+from plain import LACKS_INPUT, plain, wait_out_midnight
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.transforms import DayTransform, HourTransform, IdentityTransform
 from trial import eventually, verdict
 
 warnings.simplefilter("ignore")
 SITES, MINUTE, HOUR, DAY = ("eu", "us", "ap"), timedelta(minutes=1), timedelta(hours=1), timedelta(days=1)
+wait_out_midnight()
 TODAY = datetime.combine(datetime.now(UTC).date(), time())
 YESTERDAY, NOON = TODAY - DAY, TODAY - 12 * HOUR
 
@@ -66,7 +67,7 @@ def outcomes(c, name):
 
 def check(c, what, name, have, coming, watermark=None):
     for span, got in outcomes(c, name):
-        begin, end = SPANS[span] or (datetime.min, watermark or datetime.max)
+        begin, end = SPANS[span] or (datetime.min, max(watermark, TODAY) if watermark else datetime.max)
         count = lambda rows, begin=begin, end=end: sum(begin <= at < end for at, _ in rows)
         if got is None and watermark and not count(coming):
             wrong.append(f"{what}, {span}: it waits")

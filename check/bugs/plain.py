@@ -125,6 +125,12 @@ def plain(*nodes, trial_jobs=False):
             subprocess.run(["umount", "-l", tmp])
 
 
+def wait_out_midnight(needed_s: float = 420) -> None:
+    """For a script whose jobs must all run on the day on which it began."""
+    if (left := -time.time() % 86400) < needed_s:
+        time.sleep(left + 1)
+
+
 def with_clock(c, days):
     """A copy of the binary whose time.Now is so many days ahead. The machine's clock is not touched."""
     image, epoch = BRAID.read_bytes(), 2682288000  # the seconds from 1885 to 1970, which only time.Now adds

@@ -24,8 +24,9 @@ that sites do not load date by date; jobs then wait only for loads under way.
 has a time before which it has delivered everything. With --lateness, that is the time
 of its latest rows less the lateness. A site can also state it, by "braid load --through",
 by a seal, or in its Iceberg snapshots. A job with an upper bound on the column, or on the
-partitions' date, waits until every site has passed that. Any other job reads up to the
-lowest watermark, and says so. Rows that come later are accepted, and make outputs stale.
+partitions' date, waits until every site has passed that. Any other job waits until
+yesterday is whole, reads up to the lowest watermark, and says so. Rows that come later are
+accepted, and make outputs stale.
 
 If partitions have two dates, as in due=.../made=..., a site owes the values of
 both until --date names the one that comes with each night's load. The other then

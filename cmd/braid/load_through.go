@@ -38,6 +38,9 @@ func (f *throughFlag) given() bool { return f.cmd.Flags().Changed("through") }
 
 // time takes a date for its first instant. To take it for its last could release a job a day too soon.
 func (f *throughFlag) time() (time.Time, bool) {
+	if at, err := time.Parse("2006-01-02T15:04Z07:00", f.text); err == nil { // no partition is spelled so
+		return at, true
+	}
 	p, ok := period.Parse("through=" + f.text)
 	return p.Start, ok && !strings.ContainsAny(f.text, "=/")
 }

@@ -24,13 +24,13 @@ type BoundSearch struct {
 	anyIsBounded bool
 }
 
-// NewBoundSearch is for a job whose clock says now. Nothing before the lowest watermark is tried, since every site has that.
+// NewBoundSearch is for a job whose clock says now, in its own zone. Nothing before the lowest watermark is tried, since every site has that.
 // A bound after the end of tomorrow counts as none, since no job would wait so long.
 func NewBoundSearch(marks Watermarks, now time.Time) *BoundSearch {
-	s := &BoundSearch{marks: marks, now: now, from: now.Truncate(day), until: now.Truncate(day).Add(day + soon), step: day}
+	s := &BoundSearch{marks: marks, now: now, from: now.UTC().Truncate(day), until: now.UTC().Truncate(day).Add(day + soon), step: day}
 	for _, mark := range marks.Sites {
 		if !mark.Time.IsZero() && mark.Time.Before(s.from) {
-			s.from = later(mark.Time, now.Add(-longestFilled)).Truncate(day)
+			s.from = later(mark.Time, now.Add(-longestFilled)).UTC().Truncate(day)
 		}
 	}
 	s.bound = s.from
@@ -42,7 +42,7 @@ func (s *BoundSearch) Done() bool { return s.done }
 
 // Candidates are names of partitions. Beyond are those of them that only a filter without a bound passes.
 func (s *BoundSearch) Candidates() (all, beyond []string) {
-	for at := s.now.Truncate(day).Add(day + soon); at.Sub(s.now) <= distant; at = at.Add(day) {
+	for at := s.now.UTC().Truncate(day).Add(day + soon); at.Sub(s.now) <= distant; at = at.Add(day) {
 		beyond = append(beyond, s.namesOf(at, day)...)
 	}
 	for i := range 31 { // every month, day of the month and day of the week
@@ -160,11 +160,25 @@ func (s *BoundSearch) Verdict(readsAll bool) (v Verdict) {
 		return v
 	}
 	byTime := func(a, b Mark) int { return a.Time.Compare(b.Time) }
-	if readsAll {
-		v.Bound = later(v.Bound, slices.MaxFunc(s.marks.Sites, byTime).Time)
+	highest := slices.MaxFunc(s.marks.Sites, byTime).Time
+	if v.Bound = later(v.Bound, s.lastMidnight(highest)); readsAll {
+		v.Bound = later(v.Bound, highest)
 	}
 	if v.Behind = s.behind(v.Bound); len(v.Behind) == 0 {
 		v.Lowest = slices.MinFunc(s.marks.Sites, byTime)
 	}
 	return v
+}
+
+// lastMidnight is how far every site must have come for a job without a bound. Its output may be a staging table, from which the next
+// job takes yesterday, so no day that is over may be cut short. A table that has long had no rows has ended, and its last day is taken for today.
+func (s *BoundSearch) lastMidnight(highest time.Time) time.Time {
+	at := s.now.Add(-s.marks.Lateness.Truncate(day))
+	if highest.IsZero() {
+		return highest
+	} else if at.Sub(highest) > longestGap {
+		at = highest
+	}
+	year, month, date := at.In(s.now.Location()).Date()
+	return time.Date(year, month, date, 0, 0, 0, 0, s.now.Location()).UTC()
 }

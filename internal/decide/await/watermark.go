@@ -144,7 +144,8 @@ type Dated struct {
 // Watermarks are those of the sites that feed one table.
 type Watermarks struct {
 	// Column holds each row's time.
-	Column string
+	Column   string
+	Lateness time.Duration
 	// Sites are sorted by name.
 	Sites []Mark
 	// Layouts has a period for each way in which the sites name their newest partitions.

@@ -42,7 +42,7 @@ func WatermarksOf(t Table) (w await.Watermarks) {
 		return w
 	}
 	column, _ := watermarkColumn(t)
-	w.Column = t.Watermark.Column
+	w.Column, w.Lateness = t.Watermark.Column, t.Watermark.Lateness
 	byOrigin, dates := map[piece.Site][]*Load{}, watermarkDates(t)
 	for i := range t.Loads {
 		byOrigin[t.Loads[i].Origin()] = append(byOrigin[t.Loads[i].Origin()], &t.Loads[i])

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"braid/api"
 	"braid/internal/base/piece"
@@ -14,8 +15,11 @@ import (
 
 const perParcel = "SELECT parcel, count(*) AS n, sum(kg) AS kg FROM %s GROUP BY parcel"
 
+// tomorrow is after the last midnight, however long a test takes. A job would wait for any earlier watermark.
+var tomorrow = time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly)
+
 func timedScans(seed int) string {
-	return fmt.Sprintf("SELECT *, TIMESTAMP '2027-01-01' + to_minutes(parcel %% 4000) AS ts FROM (%s)", scans(seed))
+	return fmt.Sprintf("SELECT *, TIMESTAMP '%s' + to_minutes(parcel %% 1440) AS ts FROM (%s)", tomorrow, scans(seed))
 }
 
 // checkCutOff states the watermarks, and demands of a job without a filter just the rows that pass one. It gives the job and its status.
@@ -43,7 +47,7 @@ func TestACopyIsReadOnlyUpToTheLowestWatermark(t *testing.T) {
 	c.Do("a", "declare", "scans", "--copy-by", "parcel")
 	c.loadDay("scans", 1, timedScans)
 	c.awaitCopy("scans", "parcel")
-	if job, _ := checkCutOff(t, c.Cluster, "ts", "2027-01-01T13:30", "ts < '2027-01-01 13:30'"); len(c.copiesOf(job)) == 0 {
+	if job, _ := checkCutOff(t, c.Cluster, "ts", tomorrow+"T13:30", "ts < '"+tomorrow+" 13:30'"); len(c.copiesOf(job)) == 0 {
 		t.Errorf("it read no copy:\n%s", c.Do("b", "explain", job.Id))
 	}
 }
@@ -55,8 +59,9 @@ func TestNoSliceBringsRowsFromBeyondTheLowestWatermark(t *testing.T) {
 		copied{c.Cluster, t}.loadDay("scans", day, timedScans)
 	}
 	c.slice(fmt.Sprintf(perParcel, "scans"), 1, 2, 3)
-	if _, status := checkCutOff(t, c.Cluster, "day", "2027-01-03T12:00", "day < '2027-01-03'"); slicesRead(status) != 2 {
-		t.Errorf("it read %d slices, and two days are whole", slicesRead(status))
+	c.Load("a", "scans/day="+tomorrow, timedScans(len(c.Data)))
+	if _, status := checkCutOff(t, c.Cluster, "day", tomorrow+"T12:00", "day < '"+tomorrow+"'"); slicesRead(status) != 3 {
+		t.Errorf("it read %d slices, and three days are whole", slicesRead(status))
 	}
-	checkCutOff(t, c.Cluster, "ts", "2027-01-03T12:00", "ts < '2027-01-03 12:00'")
+	checkCutOff(t, c.Cluster, "ts", tomorrow+"T12:00", "ts < '"+tomorrow+" 12:00'")
 }

@@ -56,10 +56,8 @@ func (in Inspection) askAboutDates(q *questionnaire, v *MissingInput, outline *t
 	}
 	table, sites, dates := outline.Table, calendar.Sites, calendar.Dates
 	filters := await.Filters{Until: slices.MaxFunc([]time.Time{in.Now.Add(longestWait), in.Spec.Deadline}, time.Time.Compare)}
-	if zone, err := time.LoadLocation(in.Spec.TimeZone); err == nil { // a zone that only DuckDB knows says nothing
-		_, seconds := in.Now.In(zone).Zone()
-		filters.Offset = time.Duration(seconds) * time.Second
-	}
+	_, seconds := in.localNow().Zone()
+	filters.Offset = time.Duration(seconds) * time.Second
 	candidates, beyond := calendar.Candidates, calendar.Beyond
 	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates}, func(read plan.PartitionAnswer) { filters.Read = read })
 	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true, Beyond: beyond}, func(asked plan.PartitionAnswer) {

@@ -18,6 +18,14 @@ import (
 
 const markFormat = "2006-01-02 15:04"
 
+// localNow is the job's clock in its own zone. A zone that only DuckDB knows says nothing.
+func (in Inspection) localNow() time.Time {
+	if zone, err := time.LoadLocation(in.Spec.TimeZone); err == nil {
+		return in.Now.In(zone)
+	}
+	return in.Now.UTC()
+}
+
 func (in Inspection) askAboutWatermarks(q *questionnaire, v *MissingInput, outline *tabledb.Outline) {
 	table, marks := outline.Table, outline.Watermarks
 	if tabledb.CheckWatermark(table) != nil {
@@ -25,7 +33,7 @@ func (in Inspection) askAboutWatermarks(q *questionnaire, v *MissingInput, outli
 		return
 	}
 	marks.Sites = slices.DeleteFunc(slices.Clone(marks.Sites), func(m await.Mark) bool { return in.sites.standing(m.Site) == mesh.Removed })
-	search := await.NewBoundSearch(marks, in.Now)
+	search := await.NewBoundSearch(marks, in.localNow())
 	var ask func()
 	ask = func() {
 		candidates, beyond := search.Candidates()
@@ -82,7 +90,7 @@ func describeWatermark(d delay) string {
 	case d.watermark.IsZero():
 		return fmt.Sprintf("site %s has no watermark for table %s yet", d.site, d.table)
 	}
-	return fmt.Sprintf("site %s has delivered table %s only up to %s UTC, and the job reads up to %s", d.site, d.table, d.watermark.Format(markFormat), d.bound.Format(markFormat))
+	return fmt.Sprintf("site %s has delivered table %s only up to %s UTC, and the job needs it up to %s", d.site, d.table, d.watermark.Format(markFormat), d.bound.Format(markFormat))
 }
 
 func remedyForWatermark(d delay) string {

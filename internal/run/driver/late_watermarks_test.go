@@ -134,14 +134,14 @@ func TestWatermarksNeverLetAJobMissARowAndHoldNoneThatAllHavePassed(t *testing.T
 		}
 		firstMissing, cutoff := slices.MinFunc(s.coming, time.Time.Compare), v.cutoffs["t"]
 		// A watermark goes by whole minutes, and a partition's last one passes only with two rows beyond it.
-		sure := s.sure.Add(-22 * time.Minute)
+		sure, midnight := s.sure.Add(-22*time.Minute), streamsNow.Truncate(24*time.Hour)
 		switch {
 		case v.Why() != "":
-			if seen["waits"]++; bound.Before(sure) {
+			if seen["waits"]++; cmp.Or(bound, midnight).Before(sure) {
 				t.Errorf("seed %d: every site is past %v, and %s waits: %s", seed, s.sure, filter, v.Why())
 			}
 		case bound.IsZero():
-			if seen["is cut off"]++; cutoff.Before(sure) || firstMissing.Before(cutoff) || len(v.Warnings) != 1 {
+			if seen["is cut off"]++; cutoff.Before(sure) || cutoff.Before(midnight) || firstMissing.Before(cutoff) || len(v.Warnings) != 1 {
 				t.Errorf("seed %d: %s reads up to %v, of rows that are sure until %v and lack %v; it warns %q", seed, filter, cutoff, s.sure, firstMissing, v.Warnings)
 			}
 		default:

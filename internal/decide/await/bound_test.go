@@ -1,0 +1,34 @@
+package await_test
+
+import (
+	"testing"
+	"time"
+
+	"braid/internal/decide/await"
+)
+
+func TestAJobWithoutABoundCutsNoDayThatIsOver(t *testing.T) {
+	const day = 24 * time.Hour
+	midnight := now.Truncate(day)
+	for name, c := range map[string]struct {
+		zoneHours                 int
+		lateness, highest, wanted time.Duration // the last two from midnight
+	}{
+		"one site has begun today":  {highest: time.Hour},
+		"every site is behind":      {highest: -12 * time.Hour},
+		"the job is in Tokyo":       {zoneHours: 9, wanted: -9 * time.Hour},
+		"the job is in Los Angeles": {zoneHours: -8, wanted: -16 * time.Hour},
+		"rows may be two days late": {lateness: 50 * time.Hour, highest: -49 * time.Hour, wanted: -2 * day},
+		"the table ended long ago":  {highest: -200*day + time.Hour, wanted: -200 * day},
+	} {
+		marks := await.Watermarks{Column: "ts", Lateness: c.lateness, Sites: []await.Mark{{Site: "a", Time: midnight.Add(c.highest)}, {Site: "b", Time: midnight.Add(-300 * day)}}}
+		search := await.NewBoundSearch(marks, now.In(time.FixedZone("", c.zoneHours*3600)))
+		for !search.Done() {
+			all, _ := search.Candidates()
+			search.Take([][]string{all})
+		}
+		if v := search.Verdict(false); !v.Bound.Equal(midnight.Add(c.wanted)) || len(v.Behind) == 0 {
+			t.Errorf("%s: it waits for %v to reach %v", name, v.Behind, v.Bound)
+		}
+	}
+}
