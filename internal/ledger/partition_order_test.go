@@ -50,6 +50,14 @@ func TestAReplacedFileStaysOutInAnyOrderOfItsFolders(t *testing.T) {
 	})
 }
 
+func TestARegionsNewFolderDoesNotTakeTheDaysFromBeforeIt(t *testing.T) {
+	f := setUp(t)
+	ok(f.loadInto("a", plainly, "day=2027-01-03/port=eu", "day=2027-01-04/port=eu"))
+	f.is(errOf(f.loadInto("a", replacingAll("port=eu"), "port=eu/day=2027-01-04")), core.ErrInvalid)
+	ok(f.loadInto("a", replacingAll("port=eu"), "port=eu/day=2027-01-03", "port=eu/day=2027-01-04"))
+	f.same(f.rows("t"), 2)
+}
+
 func TestFilesThatLackAColumnDoNotTakeOtherFoldersRowsEvenWithAppend(t *testing.T) {
 	for has, comes := range map[string]string{"port=eu/day=2027-01-04": "day=2027-01-04", "day=2027-01-04": "port=eu/day=2027-01-04"} {
 		t.Run(comes, func(t *testing.T) {

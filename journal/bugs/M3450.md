@@ -16,7 +16,8 @@ The tombstones of replaced files had the same fault, and their ids had the old o
 A named partition covers each one that has all its terms. Replacements, reverts, tombstones and retention all ask that one method, and the function that gave prefixes is gone.
 No stored name changes, so it holds for tables of every format. A tombstone is looked up under each order of the offered file's folders, for up to six of them.
 
-One case is refused instead, even with `--append`: files that lack a column which the old partition has outside the named folder. Those may be one region's correction.
+Two cases are refused instead, even with `--append`, if the old partition lies outside the named folder. The files lack one of its columns, and so may be one region's correction. Or they lack its day.
+The first version of the fix missed the second: after a change to `region=/day=`, a script that replaces `region=eu` with `--drop-unmatched` would have lost all the earlier days.
 
 ## The test
 

@@ -249,16 +249,18 @@ func mayDifferIn(t Table) func(named, stored string) bool {
 
 // reachesFarther gives the test of whether a replacement covers a stored partition that its user may know nothing of. Files in day=4,
 // which say nothing of regions, may be one region's correction, and must not take the other regions' region=us/day=4.
-// There is no such doubt if the files have all of the partition's columns, or if it lies in the very folder that is named.
+// Nor may a folder region=eu take the days from before it was made, which lie in day=3/region=eu.
+// There is no doubt if the files have the partition's columns and its day, or if it lies in the very folder that is named.
 func reachesFarther(load Load, replaced partition.Set, types partition.Types) func(stored string) bool {
-	offered := map[string]partition.Partition{}
+	dayOf := func(name string) int64 { at, _ := period.Parse(name); return at.Start.Truncate(wholeDay).Unix() }
+	offered, days := map[string]partition.Partition{}, map[int64]bool{}
 	for _, p := range load.Partitions {
-		offered[layout(p.Name)] = types.Parse(p.Name)
+		offered[layout(p.Name)], days[dayOf(p.Name)] = types.Parse(p.Name), true
 	}
 	return func(stored string) bool {
 		p := types.Parse(stored)
 		for _, example := range offered {
-			if example.HasColumnsOf(p) {
+			if example.HasColumnsOf(p) && days[dayOf(stored)] {
 				return false
 			}
 		}
