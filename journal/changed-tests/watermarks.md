@@ -13,3 +13,8 @@ Another model, which wrote none of this, read the diffs. It is as strict for the
 
 `TestAPatternOfIcebergsTimeNamesEveryDayThatTheRestOfTheFilterPasses` had `NOT (seen >= '2027-01-05')` among the conditions that braid cannot decide, and so wanted it to wait for 5 and 6 January, which it excludes. Braid now reads it exactly, which the property test of watermarks checks.
 The same condition written with `IS FALSE` takes its place, with the same expectations.
+
+## Check
+
+Another model read the diff. It is as strict: the list keeps a negation that braid cannot decide, with the same expectations, and the property test now demands the exact bound of `NOT`.
+The tests of watermarks themselves also changed with [M3423](../bugs/M3423.md). They now let a job without a bound wait until midnight, and demand in return that no cutoff is earlier.
