@@ -74,14 +74,14 @@ func (m *baseMaker) base(side int) (lane.Table, error) {
 		for i := range views {
 			views[i] = fmt.Sprint("side", i)
 		}
-		return m.query(stage.Reduce, stage.Columns, 0, views...)
+		return m.query(stage.Reduce, stage.Wholes, stage.Columns, 0, views...)
 	}
 	f, err := m.formOf(&stage.Sides[side])
 	if err != nil {
 		return nil, err
 	}
 	if s := stage.Sides[side]; !f.merges && s.Combine != "" {
-		return m.query(s.Combine, s.Columns, side, "input")
+		return m.query(s.Combine, nil, s.Columns, side, "input")
 	}
 	rows, err := m.side(side)
 	if err != nil {
@@ -198,7 +198,7 @@ func (m *baseMaker) addWithinGroup(s *scope, side *piece.Side, query string, to 
 }
 
 // query runs SQL that treats each key by itself, on a range of keys at a time. The views are of the sides from the first on.
-func (m *baseMaker) query(sql string, columns []piece.Column, first int, views ...string) (lane.Table, error) {
+func (m *baseMaker) query(sql string, wholes []piece.ID, columns []piece.Column, first int, views ...string) (lane.Table, error) {
 	types, err := typesOf(m.db, columns)
 	if err != nil {
 		return nil, err
@@ -215,6 +215,9 @@ func (m *baseMaker) query(sql string, columns []piece.Column, first int, views .
 	rows, _, err := m.hold(block.Kinds(), func(add func(*lane.Block) error) error {
 		for counts := nextChunk(runs); counts != nil; counts = nextChunk(runs) {
 			s := &scope{engine: m.engine}
+			if err := s.defineWholes(wholes, m.task.Wholes); err != nil {
+				return err
+			}
 			for i, r := range runs {
 				if err := s.defineHeld(views[i], m.task.Stage.Sides[first+i].Columns, r.block, r.row, r.row+counts[i]); err != nil {
 					return err

@@ -119,7 +119,8 @@ func (m *baseMaker) bestDiff(sample *lane.Sample) (best *lane.Diff, label []byte
 	// Reducing costs time at both ends. It pays for columns that no side has, such as a mean. With slices it gives
 	// nearly all of the part's rows and their order, so it is tried unless the only side has done that.
 	sliced, told := len(m.task.Slices) > 0, len(stage.Sides) == 1 && isSmall()
-	if len(stage.Wholes) > 0 || stage.Program != nil || 5*unpaired < least && (!sliced || told) {
+	lacks := func(whole piece.ID) bool { _, given := m.task.Wholes[whole]; return !given }
+	if slices.ContainsFunc(stage.Wholes, lacks) || stage.Program != nil || 5*unpaired < least && (!sliced || told) {
 		return best, label, nil
 	}
 	base, err := m.base(reduced)

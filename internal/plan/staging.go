@@ -17,19 +17,19 @@ func (p *Plan) orDividing(ctx context.Context, pool *kernel.Pool, q Query, kept 
 		return p, q, nil
 	}
 	dividing := q
-	dividing.Forgo = rel.Merge(q.Forgo, []piece.Saving{piece.AtHome})
+	dividing.Forgo = rel.Merge(q.Forgo, []piece.Saving{piece.AtHome, piece.Findings}) // those would put a small table's values into the recipe
 	divided, err := Make(ctx, pool, dividing)
 	if err != nil {
 		return nil, q, err
 	}
-	var all, ahead float64
+	var left float64
 	last := &divided.Stages[len(divided.Stages)-1]
 	for side, bytes := range last.SideBytes {
-		if all += float64(bytes); slicing.WhyNot(last, side) == "" {
-			ahead += float64(bytes) * kept(last, side)
+		if left += float64(bytes); slicing.WhyNot(last, side) == "" {
+			left -= float64(bytes) * kept(last, side)
 		}
 	}
-	if ahead < split.LeastAhead*max(all, 1) {
+	if left > (1-split.LeastAhead)*float64(p.Stages[len(p.Stages)-1].Bytes) {
 		return p, q, nil
 	}
 	return divided, dividing, nil

@@ -62,6 +62,7 @@ func (st *Stage) against(group int, picks func(bit int, part slicePart) bool) (_
 }
 
 // wholesFor lists the earlier stages that the sides' Maps read, where a base is made by running those on a copy's rows.
+// It adds those of the Reduce if they are small, so that the columns which a join takes from them need not cross a link.
 func (st *Stage) wholesFor(s *Sliced) (stages []piece.ID) {
 	if s == nil {
 		return nil
@@ -70,6 +71,9 @@ func (st *Stage) wholesFor(s *Sliced) (stages []piece.ID) {
 		if slices.ContainsFunc(runs, func(run piece.StoredRun) bool { return run.Stored != nil }) {
 			stages = append(stages, st.feed.Stage.Sides[side].Wholes...)
 		}
+	}
+	if all := st.feed.Stage.Wholes; !slices.ContainsFunc(all, func(id piece.ID) bool { return st.feed.Source(id).Rows > batchRows }) {
+		stages = append(stages, all...)
 	}
 	return stages
 }

@@ -112,7 +112,7 @@ var existsLimit = &rule.Rule{
 // join gives a Join's rows. For a Group above it, it may give that Group's keys
 // and states instead.
 func (s *splitter) join(n, above *rel.Node) flow {
-	left, right := s.flow(n.Inputs[0]), s.flow(n.Inputs[1])
+	left, right := (&placer{s, s.flow(n.Inputs[0])}).before(n, 0), (&placer{s, s.flow(n.Inputs[1])}).before(n, 1)
 	if n.Kind.Tests() && len(right.columns) == 0 {
 		s.applied.Add(existsLimit)
 		right = s.sort(&rel.Node{Op: rel.Sort, SortSpec: &rel.SortSpec{Limit: 1}}, right)

@@ -98,6 +98,40 @@ func (p *placer) place() flow {
 	return p.atHome(p.rows)
 }
 
+// before gives one input of a join. No slice can stand for rows that have met a broadcast. So if the output must be divided,
+// its main table's rows are divided as they are scanned, and are joined to the small tables at their reducers.
+func (p *placer) before(join *rel.Node, input int) flow {
+	if p.allows(rowsAtHome) || p.rows.draft != nil || join.Inputs[input] != mainScan(p.Query.Root) {
+		return p.rows
+	}
+	key := p.likelyKey()
+	if key == nil || p.partitions() > fewPartitions {
+		return p.rows
+	}
+	key = p.rows.branches[0].origins.of(key)
+	if !slices.Contains(p.rows.columns, key) {
+		return p.rows
+	}
+	divided := p.exchange(p.rows, "divide rows by "+key.Label, p.withTieBreaker(key), combiner{})
+	if p.isSkewed(divided) {
+		return p.rows
+	}
+	return divided
+}
+
+// mainScan follows the larger input of each join down to a scan with its filter. It gives nil if anything on the way needs a shuffle.
+func mainScan(n *rel.Node) *rel.Node {
+	switch {
+	case n.Op == rel.Scan, n.Op == rel.Filter && n.Inputs[0].Op == rel.Scan:
+		return n
+	case n.Op == rel.Filter, n.Op == rel.Project:
+		return mainScan(n.Inputs[0])
+	case n.Op == rel.Join && len(n.Pairs) > 0:
+		return mainScan(slices.MaxFunc(n.Inputs, func(a, b *rel.Node) int { return cmp.Compare(a.Size.Rows, b.Size.Rows) }))
+	}
+	return nil
+}
+
 // copiedColumn finds the output's column by which most of its rows lie in a copy, if one does.
 func (p *placer) copiedColumn() *rel.Column {
 	if p.rows.bytes() < leastDivided {

@@ -51,6 +51,16 @@ func (c *chain) query(name, sql, reads string) *api.Job {
 	return job
 }
 
+// sendsLittle demands that a job's second copies were differences.
+func (c *chain) sendsLittle(job *api.Job) {
+	c.t.Helper()
+	status, err := c.At("a").Status(c.Context(), job.Id)
+	c.Must(err)
+	if status.LinkBytes > job.Bytes/4 {
+		c.t.Errorf("it sent %d bytes for an output of %d:\n%s", status.LinkBytes, job.Bytes, c.Do("a", "explain", job.Id))
+	}
+}
+
 func startChain(t *testing.T) *chain {
 	c := &chain{copied: copied{labtest.Start(t, labtest.Sites(3, 1)), t}}
 	c.Do("a", "policy", "--slices", "off")
@@ -114,12 +124,10 @@ func TestAStagingTableIsMadeAtTheHomesOfItsInput(t *testing.T) {
 	c.loadDay("scans", 1, scans)
 	c.awaitCopy("scans", "parcel")
 	const staged = "SELECT note, parcel, kg + 1 AS kg FROM scans WHERE kg > 10"
-	job := c.query("staged", staged, "scans.parcel")
-	status, err := c.At("a").Status(c.Context(), job.Id)
-	c.Must(err)
-	if status.LinkBytes > job.Bytes/4 {
-		t.Errorf("it sent %d bytes for an output of %d:\n%s", status.LinkBytes, job.Bytes, c.Do("a", "explain", job.Id))
-	}
+	c.sendsLittle(c.query("staged", staged, "scans.parcel"))
+	c.Load("b", "classes", "SELECT range::INTEGER AS class, 'class ' || range AS name FROM range(50)")
+	c.sendsLittle(c.query("", "SELECT parcel, md5(name || note) FROM (SELECT parcel, max(note) AS note FROM staged GROUP BY parcel) "+
+		"JOIN classes ON class = parcel % 50", "staged.parcel"))
 	c.run("", "CREATE TABLE t AS SELECT '' AS note, 0::BIGINT AS parcel, 0 AS kg WHERE false", "")
 	c.run("", "INSERT INTO t "+staged, "scans.parcel")
 	c.model("t", staged)

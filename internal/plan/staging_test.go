@@ -1,0 +1,41 @@
+package plan_test
+
+import (
+	"slices"
+	"testing"
+
+	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
+	"braid/internal/plan"
+)
+
+const cheapest = "(SELECT item, min(price) AS least FROM orders GROUP BY item)"
+
+func TestAStagingJobIsDividedOnlyIfSlicesHaveMostOfIt(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	w := newShop(t)
+	for _, c := range []struct {
+		sql, partition string
+		kept           float64
+		want           string
+	}{
+		{sql: "SELECT item, shelf AS place, note FROM orders WHERE price > 10", kept: 0.9, want: "place"},
+		{sql: "SELECT item, shelf, note FROM orders WHERE price > 10", kept: 0.5},
+		{sql: "SELECT item, shelf + 1 FROM orders", kept: 0.9},
+		{sql: "SELECT shelf, note, price - least FROM orders JOIN " + cheapest + " USING (item)", kept: 0.9, want: "shelf"},
+		{sql: "SELECT shelf, note, price - least FROM orders JOIN " + cheapest + " USING (item)", kept: 0.5},
+		{sql: "SELECT shelf, note, item FROM orders", partition: "item", kept: 0.9},
+		{sql: "SELECT shelf, note, item FROM orders WHERE item = 3", partition: "item", kept: 0.9, want: "shelf"},
+	} {
+		q := plan.Query{SQL: c.sql, Now: now, Tables: scaled(w.tables, usualScale), PartitionBy: []string{c.partition}}
+		p, forgo, err := plan.ForSlices(t.Context(), pool, q, func(*piece.Stage, int) float64 { return c.kept })
+		check(t, err)
+		if got := p.Stages[len(p.Stages)-1].DividedBy; got != c.want || slices.Contains(forgo, piece.AtHome) != (got != "") {
+			t.Errorf("with %v in slices it is divided by %q, not %q, and forgoes %v: %s\n%s", c.kept, got, c.want, forgo, c.sql, show(p))
+		}
+		r := w.newRun(t, 1, usualScale)
+		r.forgo = forgo
+		r.verify(t, c.sql, false)
+	}
+}
