@@ -22,6 +22,8 @@ A tester who had not written this then tried for short answers. Three were mende
 
 - A month's partition, or none. A nightly batch commits to those many times too, and its last row says no more than a stream's.
 - One label that stops while the site's others go on. A depot that opens at eight would hold each night until then.
+- Tables that were all compacted before their first listing, at sites of which none has begun today. Nothing then shows a stream.
+- A stream whose last two dates were both replaced.
 - A date that is dropped and then loaded again in pieces, while the site has later rows.
 
 A job without an upper bound does not wait for an open date, unless a stream has lately fallen behind. Otherwise `SELECT count(*)` would hang after anyone had loaded last year's files in a loop.

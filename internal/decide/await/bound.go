@@ -28,9 +28,11 @@ type BoundSearch struct {
 // A bound after the end of tomorrow counts as none, since no job would wait so long.
 func NewBoundSearch(marks Watermarks, now time.Time) *BoundSearch {
 	s := &BoundSearch{marks: marks, now: now, from: now.UTC().Truncate(day), until: now.UTC().Truncate(day).Add(day + soon), step: day}
+	// Each day may take 24 names. A watermark from before so many counts as behind, whatever the bound.
+	oldest := now.Add(-longestFilled * time.Duration(max(1, 24/len(s.namesOf(s.from, day)))))
 	for _, mark := range marks.Sites {
 		if !mark.Time.IsZero() && mark.Time.Before(s.from) {
-			s.from = later(mark.Time, now.Add(-longestFilled)).UTC().Truncate(day)
+			s.from = later(mark.Time, oldest).UTC().Truncate(day)
 		}
 	}
 	s.bound = s.from

@@ -32,3 +32,11 @@ func TestAJobWithoutABoundCutsNoDayThatIsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestATableOfLongAgoServesABoundThatItHasPassed(t *testing.T) {
+	mark := time.Date(1998, 3, 4, 5, 25, 0, 0, time.UTC)
+	search := await.NewBoundSearch(await.Watermarks{Column: "ts", Sites: []await.Mark{{Site: "a", Time: mark}}}, now)
+	if search.Take([][]string{nil}); !search.Done() || len(search.Verdict(false).Behind) > 0 {
+		t.Errorf("a filter that passes nothing from that day on gets %+v", search.Verdict(false))
+	}
+}
