@@ -196,6 +196,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Reading slices](slices-reading.md): the choice is in the feed; the rule that checks it; going on without a slice; where slices lose
 - [When slices are made](slices-waves.md): learning a job's next window, waves that halve, and a long window's first nights
 - [Making copies by key](copies-making.md): when rows are sent, which dates are held, how keys and families are chosen, and listing attached tables by day
+- [Reading copies by key](copies-reading.md): keys traced by lineage, names in the feed, columns that change, the planner's choices, and each one's gain
+- [Summing first](slices-sums-first.md): slices for jobs that join a small table, use their date or filter on wrong clocks; why no table's hash is in a recipe
 - [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed
 - [Reads with no job](direct-reads.md): run the query where a part lies, confirm the name meanwhile, and what stays a job
 - [Flight SQL](flight-sql.md): the ticket is the SQL; DuckDB makes the batches

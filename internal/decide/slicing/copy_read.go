@@ -15,7 +15,7 @@ type Copied struct {
 	// Key is the table's column by whose ranges the parts are divided, with the type that it has in them.
 	Key piece.Column
 	// Names has the parts' name for each of the table's columns that they hold exactly, by its folded name.
-	// That name is empty if the table did not have the column yet.
+	// That name is empty if the table had no value of the column yet.
 	Names map[string]string
 }
 
@@ -26,7 +26,7 @@ func CopiedBy(c piece.Copy, then, now []piece.Column) Copied {
 	for _, column := range now {
 		was, at := columnCalled(then, column.Name), columnCalled(c.Columns, column.Name)
 		switch {
-		case was < 0:
+		case was < 0 || then[was].Type == `"NULL"`:
 			copied.Names[sqltext.Fold(column.Name)] = ""
 		case at >= 0 && c.Columns[at].Type == then[was].Type && survivesParquet(then[was].Type):
 			copied.Names[sqltext.Fold(column.Name)] = fmt.Sprint("c", at)
