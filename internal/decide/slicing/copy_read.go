@@ -65,7 +65,7 @@ func WhyNoCopy(stage *piece.Stage, number int) string {
 	case side.Scan.Restricted || stage.Region.Restricts():
 		return "it reads columns that must stay in a region"
 	case side.IsTagged():
-		return "its result depends on where its rows lie"
+		return "this stage works on its rows at the sites where they lie"
 	}
 	return ""
 }

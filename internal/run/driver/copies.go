@@ -165,8 +165,11 @@ func (f *copyFinder) forSide(ctx context.Context, table *tabledb.Table, stage *p
 	}
 	leading := stage.LeadingColumn(side)
 	if !slices.ContainsFunc(keys, func(key string) bool { return sqltext.SameName(key, leading) }) {
-		needs := cmp.Or(leading, "no plain column in ascending order")
-		return job.Offer{WhyNot: fmt.Sprintf("its table is copied by %s, and this stage divides it by %s", strings.Join(keys, " and "), needs)}
+		does := "divides it by " + cmp.Or(leading, "an expression, or in descending order")
+		if stage.Single {
+			does = "has one reducer"
+		}
+		return job.Offer{WhyNot: fmt.Sprintf("its table is copied by %s, and this stage %s", strings.Join(keys, " and "), does)}
 	}
 	return f.offer(ctx, table, stage.Sides[side].Scan, leading, withParts)
 }

@@ -14,7 +14,11 @@ import (
 	"braid/internal/lab/scenario"
 )
 
-var surveyCopies = flag.String("survey-copies", "", "tpch or tpcds: log what each way of using copies gains on those queries")
+// Each placement needs a cluster of its own, since sites remember small maps and broadcasts.
+var (
+	surveyCopies    = flag.String("survey-copies", "", "tpch or tpcds: log what those queries send when their large tables are copied")
+	surveyPlacement = flag.String("survey-placement", "priced", "their placement, such as priced,no-slices")
+)
 
 // surveyed has each benchmark's data, and the keys that its largest tables are most joined by.
 var surveyed = map[string]struct {
@@ -50,16 +54,14 @@ func TestSurveyCopies(t *testing.T) {
 	queries, err := oracle.Ask([]scenario.Folder{}, fmt.Sprintf("SELECT query FROM %s_queries()", *surveyCopies))
 	c.Must(err)
 	c.awaitCopies(set.keys)
-	c.survey(queries, "priced", false) // so that copies which are joined come to share their homes
+	c.survey(queries, false) // so that copies which are joined come to share their homes
 	time.Sleep(20 * time.Second)
 	c.awaitCopies(set.keys)
 	c.Do("a", "policy", "--slice-bytes-per-day", "1B")
 	for table := range set.keys {
 		c.loadShares(table, filepath.Join(data, table+".parquet"), "= 0")
 	}
-	for _, placement := range []string{"priced", "priced,no-slices", "priced,no-copied-joins", "priced,no-copied-joins,no-key-order"} {
-		c.survey(queries, placement, placement == "priced")
-	}
+	c.survey(queries, true)
 }
 
 func (c copied) loadShares(table, file, hour string) {
@@ -77,12 +79,12 @@ func (c copied) awaitCopies(keys map[string]string) {
 	}
 }
 
-func (c copied) survey(queries [][]string, placement string, checks bool) {
+func (c copied) survey(queries [][]string, checks bool) {
 	var sent int64
 	var cpu time.Duration
 	var each []int64
 	for i, query := range queries {
-		job, err := c.At("a").Submit(c.Context(), &api.SubmitRequest{Sql: query[0], Placement: placement})
+		job, err := c.At("a").Submit(c.Context(), &api.SubmitRequest{Sql: query[0], Placement: *surveyPlacement})
 		c.Must(err)
 		status, err := c.At("a").Status(c.Context(), c.Wait(job).Id)
 		if c.Must(err); checks {
@@ -90,5 +92,5 @@ func (c copied) survey(queries [][]string, placement string, checks bool) {
 		}
 		sent, cpu, each = sent+status.LinkBytes, cpu+status.Cpu.AsDuration(), append(each, status.LinkBytes/1000)
 	}
-	c.t.Logf("%s: %.1f MB, %.1f CPU seconds in tasks; kB by query: %v", placement, float64(sent)/1e6, cpu.Seconds(), each)
+	c.t.Logf("%.1f MB, %.1f CPU seconds in tasks; kB by query: %v", float64(sent)/1e6, cpu.Seconds(), each)
 }

@@ -92,4 +92,8 @@ func TestNewJobsReadTheCopiesOfTheirKeys(t *testing.T) {
 	} {
 		c.run(name, func(c copied) { c.reads(query.sql, query.reads) })
 	}
+	const why = "its table is copied by parcel, and this stage divides it by note"
+	if text := c.Do("a", "explain", "SELECT note, count(*) FROM scans GROUP BY note"); !strings.Contains(text, why) {
+		t.Errorf("explain does not say that %s:\n%s", why, text)
+	}
 }
