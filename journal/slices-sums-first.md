@@ -49,5 +49,5 @@ Task time was not measured. The rewriting was checked against DuckDB on 2,160 ra
 
 ## What is left
 
-`date_diff('day', ts, $day)`, filters on a `TIMESTAMPTZ` or within a day, `DISTINCT` aggregates, and arguments that read the small table still get no slices. Nor does a window or a large join behind a broadcast. Copies serve all of those.
+`date_diff('day', ts, $day)`, filters within a day or on a `TIMESTAMPTZ` outside UTC, `DISTINCT` aggregates, and arguments that read the small table still get no slices. Nor does a window or a large join behind a broadcast. Copies serve all of those.
 A stage whose reducer reads a broadcast packs its second copy against its sums, and not against their joined result.

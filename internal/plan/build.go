@@ -56,7 +56,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	}
 	applied := rewrite.Query(typist, q)
 	if times := slices.Contains(b.Forgo, piece.TimeFilters); (times || slices.Contains(b.Forgo, piece.FullSums)) && len(b.restricted()) == 0 {
-		rewrite.SumFirst(typist, q, times)
+		rewrite.SumFirst(typist, q, times, b.TimeZone)
 	}
 	plan := &Plan{tree: b.tree, Columns: b.columns}
 	q.Walk(func(n *rel.Node) {

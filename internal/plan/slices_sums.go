@@ -93,5 +93,5 @@ func keepsDate(stage *piece.Stage, number int) bool {
 }
 
 func filtersTimes(side piece.Side) bool {
-	return len(side.Scan.Terms) > 0 && slices.ContainsFunc(side.Scan.Columns, func(c piece.Column) bool { return c.Type == "TIMESTAMP" })
+	return len(side.Scan.Terms) > 0 && slices.ContainsFunc(side.Scan.Columns, func(c piece.Column) bool { return rel.IsTimestamp(c.Type) })
 }

@@ -17,7 +17,8 @@ var sumsFirst = []piece.Saving{piece.FullSums, piece.TimeFilters, piece.Sieves, 
 
 // In parcels one row of each load has a clock that says 1970, and the weights at depot 9 overflow when they are doubled.
 const parcels = `CREATE TABLE parcels AS SELECT i AS id, DATE '2027-01-01' + (i // 600)::INT AS day, md5((i % 1500)::VARCHAR) AS k, (i % 10)::INT AS depot,
-	if(depot = 9, 2000000000, nullif(i % 97, 3))::INT AS kg, if(i % 600 < 2, TIMESTAMP '1970-01-01', day + to_minutes(i % 600)) AS seen FROM range(2400) t(i);
+	if(depot = 9, 2000000000, nullif(i % 97, 3))::INT AS kg, if(i % 600 < 2, TIMESTAMP '1970-01-01', day + to_minutes(i % 600)) AS seen,
+	seen::TIMESTAMPTZ AS seen_utc FROM range(2400) t(i);
 	CREATE TABLE depots AS SELECT (i % 9)::INT AS depot, i % 3 AS region FROM range(11) t(i);
 	CREATE TABLE calendar AS SELECT DATE '2027-01-01' + i::INT AS d FROM range(9) t(i);`
 
@@ -41,6 +42,7 @@ var sumsFirstJobs = map[string]string{
 	"two joins":                "SELECT k, sum(kg) FILTER (region = 1) FROM parcels JOIN depots USING (depot) JOIN calendar ON d = day WHERE d BETWEEN $day::DATE - 2 AND $day GROUP BY k",
 	"a subquery":               "SELECT k, max(kg) FROM parcels WHERE day <= $day AND day >= (SELECT max(d) - 2 FROM calendar WHERE d <= $day) GROUP BY k",
 	"wrong clocks":             "SELECT k, sum(kg) FROM parcels WHERE " + week + " AND seen >= $day::DATE - 2 AND seen < $day::DATE + 1 GROUP BY k",
+	"instants":                 "SELECT k, sum(kg) FROM parcels WHERE seen_utc >= $day::TIMESTAMPTZ - INTERVAL 2 DAY AND seen_utc < $day::DATE + 1 GROUP BY k",
 	"the dates of a time":      "SELECT k, sum(kg) FROM parcels WHERE seen::DATE BETWEEN $day::DATE - 2 AND $day GROUP BY k",
 }
 
@@ -123,7 +125,8 @@ func TestRandomQueriesThatSumFirst(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 2, randomTables(rand.New(rand.NewPCG(seed, 0)))+
-				"INSERT INTO t1 SELECT * EXCLUDE (n) REPLACE (id + 1000 * n AS id, (k + n % 3)::INT AS k) FROM (FROM t2 UNION ALL FROM t3 UNION ALL FROM t1), range(1, 12) r(n);")
+				"INSERT INTO t1 SELECT * EXCLUDE (n) REPLACE (id + 1000 * n AS id, (k + n % 3)::INT AS k) FROM (FROM t2 UNION ALL FROM t3 UNION ALL FROM t1), range(1, 12) r(n);"+
+				"CREATE OR REPLACE TABLE t1 AS SELECT *, d + to_hours(id % 30) AS ts, ts::TIMESTAMPTZ AS tz FROM t1;")
 			for _, table := range tableNames {
 				w.spread(t, table, "id % 2", 1)
 			}
@@ -141,7 +144,8 @@ func TestRandomQueriesThatSumFirst(t *testing.T) {
 func (g *generator) summedJob() string {
 	when := func() string {
 		return one(g, "a.d = '2027-01-03'", "a.d + 1 > DATE '2027-01-05'", "a.ts >= DATE '2027-01-04'", "a.ts < '2027-01-06 00:00:00'",
-			"a.ts >= '2027-01-02 12:00'", "a.ts::DATE IN ('2027-01-02', '2027-01-07')", "a.b", "o.b", "o.j < a.j", "a.f > 0", "o.s = a.s")
+			"a.ts >= '2027-01-02 12:00'", "a.ts::DATE IN ('2027-01-02', '2027-01-07')", "a.b", "o.b",
+			"a.tz >= '2027-01-04'", "a.tz < '2027-01-05 09:00+09'", "a.tz >= '2027-01-03 00:00+02'", "a.tz::DATE = '2027-01-03'", "o.j < a.j", "a.f > 0", "o.s = a.s")
 	}
 	value := func() string {
 		return one(g, "a.j", "a.m", "a.f", "a.j * a.k", "a.m * 3", "a.id // 7", "length(a.s)", "0", "NULL::INT", "coalesce(a.k, -1)", "o.j")
@@ -157,6 +161,6 @@ func (g *generator) summedJob() string {
 	join := one(g, "JOIN t2 o ON o.k = a.k", "LEFT JOIN t2 o ON o.j = a.j AND "+when(), "JOIN t3 o ON o.d = a.d", "JOIN t3 o ON o.k = a.j + 1",
 		", (SELECT max(j) AS j, bool_or(b) AS b, min(s) AS s FROM t2) o")
 	where := one(g, "true", when(), when()+" AND "+when(), "a.s IN (SELECT s FROM t3)", "NOT EXISTS (FROM t3 WHERE t3.k = a.k)", "a.j NOT IN (SELECT j FROM t2 WHERE b)")
-	return fmt.Sprintf("SELECT %s AS k1, %s AS k2, %s AS v1, %s AS v2 FROM (SELECT *, d + to_hours(id %% 30) AS ts FROM t1) a %s WHERE %s GROUP BY k1, k2",
+	return fmt.Sprintf("SELECT %s AS k1, %s AS k2, %s AS v1, %s AS v2 FROM t1 a %s WHERE %s GROUP BY k1, k2",
 		one(g, "a.k", "a.s", "a.id % 50", "a.m"), one(g, "o.s", "a.b", "a.d - DATE '2027-01-02'", "o.j + a.j", "a.f"), aggregate(), aggregate(), join, where)
 }

@@ -13,15 +13,15 @@ func (e *Expr) NamesDate() bool {
 	return e.Any(func(part *Expr) bool { return part.Op == Literal && IsDate(part.Value) })
 }
 
-// IsMidnight reports whether a constant, when it is compared with a TIMESTAMP, is the start of a day.
-func (t *Typist) IsMidnight(constant *Expr) bool {
-	if typ := t.typeOf(constant); !constant.IsText() && typ != "DATE" && typ != "TIMESTAMP" {
+// IsMidnight reports whether a constant, when it is compared with a column of times, is the start of a day.
+func (t *Typist) IsMidnight(constant *Expr, c *Column) bool {
+	if typ := t.typeOf(constant); !constant.IsText() && typ != "DATE" && typ != "TIMESTAMP" && typ != c.Type {
 		return false
 	}
-	instant := Cast(constant, "TIMESTAMP")
-	rows, err := t.Ask("SELECT " + Infix("=", instant, StartOfDay(instant)).String())
+	instant := Cast(constant, c.Type)
+	rows, err := t.Ask("SELECT " + Infix("=", instant, Cast(Cast(instant, "DATE"), c.Type)).String())
 	return err == nil && len(rows) == 1 && rows[0][0] == "true"
 }
 
-// StartOfDay cuts the time off a TIMESTAMP.
-func StartOfDay(e *Expr) *Expr { return Cast(Cast(e, "DATE"), "TIMESTAMP") }
+// IsTimestamp reports whether a type is TIMESTAMP, with a zone or without.
+func IsTimestamp(typ string) bool { return typ == "TIMESTAMP" || typ == "TIMESTAMP WITH TIME ZONE" }

@@ -20,7 +20,7 @@ const smallShare = 0.1
 
 // SumFirst rewrites each Group whose sums come after a join or a use of a date. If times is set, the filters that take whole days
 // of a TIMESTAMP go after the sums too, which gives slices to loads that lie only partly within those days.
-func SumFirst(t *rel.Typist, q *rel.Query, times bool) {
+func SumFirst(t *rel.Typist, q *rel.Query, times bool, zone string) {
 	var groups []*rel.Node
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Group && len(n.Keys) > 0 && len(n.Sets) == 0 {
@@ -28,7 +28,7 @@ func SumFirst(t *rel.Typist, q *rel.Query, times bool) {
 		}
 	})
 	for _, n := range groups {
-		s := &summing{t: t, group: n, defs: map[*rel.Column]*rel.Expr{}}
+		s := &summing{t: t, inUTC: zone == "", group: n, defs: map[*rel.Column]*rel.Expr{}}
 		if s.findSteps(times) && s.divide() && s.addAggregates() && s.findKeys() {
 			s.apply()
 			s.dropStaleFilters(q)
@@ -38,7 +38,9 @@ func SumFirst(t *rel.Typist, q *rel.Query, times bool) {
 
 // A summing is the rewriting of one Group. It changes nothing in the tree until apply.
 type summing struct {
-	t     *rel.Typist
+	t *rel.Typist
+	// inUTC says that a later instant never has an earlier date, as it may where clocks go back over midnight.
+	inUTC bool
 	group *rel.Node
 	// rows is the scan with its filter, and with the columns that are computed before the sums.
 	rows *rel.Node
@@ -95,7 +97,7 @@ func (s *summing) findSteps(times bool) bool {
 // putOffTimes makes a step of the scan's conditions that take whole days. The scan still skips splits by them.
 func (s *summing) putOffTimes(times bool) {
 	later, rest := rel.Part(s.rows.Conds, func(cond *rel.Expr) bool {
-		isTime := func(c *rel.Column) bool { return c.Type == "TIMESTAMP" }
+		isTime := func(c *rel.Column) bool { return rel.IsTimestamp(c.Type) }
 		return times && cond.NamesDate() && slices.ContainsFunc(rel.Uses(cond), isTime) && !slices.ContainsFunc(rel.Uses(s.byDays(cond, new([]*rel.Column))), isTime)
 	})
 	if len(later) > 0 && !slices.ContainsFunc(rest, s.t.MayFailAsCondition) {
@@ -116,13 +118,13 @@ func (s *summing) byDays(e *rel.Expr, dates *[]*rel.Column) *rel.Expr {
 		}
 		return rel.Ref((*dates)[at])
 	}
-	isTime := func(c *rel.Column) bool { return c != nil && c.Type == "TIMESTAMP" && slices.Contains(s.rows.Out, c) }
+	isTime := func(c *rel.Column) bool { return c != nil && rel.IsTimestamp(c.Type) && slices.Contains(s.rows.Out, c) }
 	return e.Replace(func(part *rel.Expr) *rel.Expr {
 		if part.Op == rel.CastOp && isTime(part.Args[0].Column) && part.Equal(rel.Cast(part.Args[0], "DATE")) {
 			return dateOf(part.Args[0].Column)
 		}
-		if c, op, constant := part.Comparison(); isTime(c) && (op == ">=" || op == "<") && s.t.IsMidnight(constant) {
-			return rel.Infix(op, rel.Cast(dateOf(c), "TIMESTAMP"), constant)
+		if c, op, constant := part.Comparison(); isTime(c) && (s.inUTC || c.Type == "TIMESTAMP") && (op == ">=" || op == "<") && s.t.IsMidnight(constant, c) {
+			return rel.Infix(op, rel.Cast(dateOf(c), c.Type), constant)
 		}
 		return nil
 	})

@@ -28,7 +28,9 @@ const mostPassedOver = 32
 type copySlice struct {
 	piece.Slice
 	slicing.Copied
-	parts func(context.Context) ([]piece.Part, error)
+	job ledger.Job
+	// size is the stored bytes of those of its units that the job has pinned.
+	size int64
 }
 
 // A copyFinder serves a SliceFinder, and looks up each table's copies and each scan's units once.
@@ -38,6 +40,7 @@ type copyFinder struct {
 	judge   func(context.Context, *piece.Scan) (job.Offer, error)
 	outputs outputFinder
 
+	parts  sync.Map // by attempt
 	mu     sync.Mutex
 	slices map[string][]copySlice // by table
 	judged map[piece.ID]job.Offer // by the name of the scan
@@ -66,16 +69,14 @@ func (f *copyFinder) ofSeries(ctx context.Context, table *tabledb.Table, series 
 	if err != nil {
 		slog.Debug("list a copy's slices; a job goes on without them", "table", table.Name, "err", err)
 	}
+	sizes := unitSizes(table)
 	for _, slice := range all {
 		if !slice.Published() || len(slice.Job.Pin) != 1 {
 			continue
 		}
 		// Only units that both versions have are read, and the earlier one's columns hold all their values.
 		then := table.Shapes.At(min(slice.Job.Pin[0].Version, table.Version))
-		found = append(found, copySlice{slice.Slice, slicing.CopiedBy(*series.Copy, then, table.Columns), func(ctx context.Context) ([]piece.Part, error) {
-			manifest, err := f.book.Manifest(ctx, slice.Job)
-			return manifest.Parts, err
-		}})
+		found = append(found, copySlice{slice.Slice, slicing.CopiedBy(*series.Copy, then, table.Columns), slice.Job, slicing.Covered([]piece.Slice{slice.Slice}, sizes)})
 	}
 	return found
 }
@@ -123,10 +124,9 @@ func (f *copyFinder) offer(ctx context.Context, table *tabledb.Table, scan *piec
 	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
 	defer cancel()
 	offer.CopyKey = key
-	sizes := unitSizes(table)
 	for _, slice := range f.of(ctx, table) {
 		needed := slicing.Covered([]piece.Slice{slice.Slice}, offer.Eligible)
-		if !sqltext.SameName(slice.Key.Name, key) || needed == 0 || needed*mostPassedOver < slicing.Covered([]piece.Slice{slice.Slice}, sizes) {
+		if !sqltext.SameName(slice.Key.Name, key) || needed == 0 || needed*mostPassedOver < slice.size {
 			continue
 		}
 		found, why := job.Published{Slice: slice.Slice}, ""
@@ -135,7 +135,7 @@ func (f *copyFinder) offer(ctx context.Context, table *tabledb.Table, scan *piec
 			continue
 		}
 		if withParts {
-			if found.Parts, err = slice.parts(ctx); err != nil { // as when it has just been dropped
+			if found.Parts, err = f.partsOf(ctx, slice); err != nil { // as when it has just been dropped
 				slog.Debug("read a copy's manifest; a job goes on without it", "slice", slice.Attempt, "err", err)
 				continue
 			}
@@ -143,6 +143,18 @@ func (f *copyFinder) offer(ctx context.Context, table *tabledb.Table, scan *piec
 		offer.Slices = append(offer.Slices, found)
 	}
 	return offer
+}
+
+// partsOf reads a manifest once, since a long window has hundreds and each plan of the job asks for them.
+func (f *copyFinder) partsOf(ctx context.Context, slice copySlice) ([]piece.Part, error) {
+	if parts, known := f.parts.Load(slice.Attempt); known {
+		return parts.([]piece.Part), nil
+	}
+	manifest, err := f.book.Manifest(ctx, slice.job)
+	if err == nil {
+		f.parts.Store(slice.Attempt, manifest.Parts)
+	}
+	return manifest.Parts, err
 }
 
 func unitSizes(table *tabledb.Table) map[piece.Unit]int64 {
