@@ -77,7 +77,8 @@ func TestCopiesGiveEachRowOnceAsTheirTableChanges(t *testing.T) {
 	after("a replaced load", true)
 	c.Load("c", "scans/day=2027-01-02", "SELECT *, kg + 1 AS added FROM ("+unevenScans(52)+")")
 	after("an added column", true)
-	c.Load("c", "scans/day=2027-01-02", "SELECT * REPLACE (kg + 0.5::DOUBLE AS kg) FROM ("+unevenScans(53)+")")
+	// A third load of that day at c would keep the day open, and jobs on it would wait.
+	c.Load("a", "scans/day=2027-01-02", "SELECT * REPLACE (kg + 0.5::DOUBLE AS kg) FROM ("+unevenScans(53)+")")
 	after("a widened column", false) // its copy may be dropped at any moment
 	c.Do("a", "policy", "--slice-bytes-per-day", "default")
 	c.Do("a", "drop", "--table", "scans", "--column", "added")
