@@ -34,6 +34,8 @@ The figures are of its second pass, with a 24th of those tables not copied and e
 - Reading gives most of the gain. The planner's share is nearly all from Q9, which went from 2.1 MB to 0.7. In the first pass, with every row copied, it gained nothing: 6.6 MB against 6.2, and 11.0 when cold.
 - **Copies cost task time here, 1.4 to 1.7 times cold's.** My guess is that shuffles replace filters and broadcasts, so more rows are sorted. The planner weighs only bytes.
 - Q8 sends more with copies, 1.5 MB against 1.1. I did not find out why.
+- **TPC-DS at scale 0.5 sent a third less, where the aim was 60%:** 25.7 MB against 38.4, with 72 and 67 CPU seconds. That is the first pass, in which every row is copied, copies do not share their homes yet,
+  and no answer is checked. The second pass ran out of time at Q57, with the answers before it right. Most queries send under a megabyte at this scale. Q72 rose from 2.3 MB to 4.0.
 - A test holds the second copy of a window, and of a rollup behind a broadcast, to 12% of the output, when a fortieth of the rows are new.
 
 ## How it is checked
