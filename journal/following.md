@@ -31,6 +31,8 @@ The copies are loaded with `--append`, since heartbeats make equal batches. File
   The follower was killed 24 times, and its site was cut off for 15 s. The table had each of the files' 72,171 lines once. The other 29 that were sent reached no file, as `copytruncate` allows.
 - **With `flushOnTXEnd="off"`, that failed.** rsyslog then writes blocks of 4 KiB, and a rotation left half a line at the end of one file and half at the start of the next. The follower stopped with the line's place, as a plain load would.
   It does not join the halves, since `copytruncate` may lose bytes between them, and the joined row would be one that nobody wrote.
+- 113 variants of a CSV and a JSON file, as spreadsheets and people write them, were each followed while they were written in halves, and compared with a plain load. 109 gave the same rows or were refused by both, and three have no rows.
+  The last showed that a `sep=` line was taken for the header, which is mended.
 - Neither Debian nor conda-forge has Vector or Fluent Bit, so those were not tried.
 
 ## What it costs, and what is left

@@ -1,1 +1,223 @@
 # Each site owns its ingest
+
+**This is a design. None of it is built.** It replaces the outbox and the provisional pins, and will be the only way in for `braid load`.
+
+## What binds after the quick gains
+
+[Five quick gains](ingest-quick-gains.md) removed the costs that grew with the number of shippers. What is left belongs to the design, in which the global ledger confirms each load.
+
+| Target | Now | What binds |
+|---|---|---|
+| A load takes 0.3 s | 1.3 s | Three writes in a row, each of two round trips |
+| A job takes 1.5 times its idle time | 3.0 times | It waits for the open loads, and so for their writes. Then it needs two writes of its own |
+| 300 loads a second on 32 cores | 45 on four | CPU: 50 ms in the cluster and 25 in the loader. At seven sites every member applies every write, and every lead judges it |
+| No load fails at a dark site | All fail | The ledger is out of reach. Afterwards each repaid debt rewrites the table's head, so loaders recover one at a time |
+| A million loads take 100 MB | 7 KB each | One record for each load |
+| A scan costs twice that of large loads | 20 times, at 6,000 loads | One split, one list and one signature for each load |
+
+## The design in brief
+
+1. Each site runs a second etcd group, its **log**. Commands, open loads, debts and confirmed loads are there. A load is confirmed when the log has its commit.
+2. About once a minute the site merges its new small loads into one **batch**, and publishes that in the global ledger as an ordinary load. Loads that are confirmed and not yet published are the site's **tail**.
+3. A job pins a version of the global ledger, as now. Each site adds its own tail up to a position, the **cut**, which it writes once in its log. So the pin is final from the start.
+4. An operation that could make a confirmed load wrong first has the site publish its tail and pause. That is a **barrier**. If the site is dark, the operation is refused by the site's name.
+5. The site **folds** each closed hour's batches into one load with full splits.
+
+Only the tail is new to the rest of braid. A published batch has an owner, a list, a signature and a fate like any load, so repair, drains, backups and retention keep their code.
+
+## The site's log
+
+It is package `voter` again, with another roster. So it has the seats, the marks that detect an old disk, the scrub and the steward. Racks take the place of sites in `seating`.
+Its heartbeat is 100 ms, its folder is `<data>/site-log`, and its members avoid the lead and the ledger's voter.
+
+| Nodes at the site | Members | A write is confirmed when | It goes on without |
+|---|---|---|---|
+| 1 | One voter | That has synced it | Nothing, as today |
+| 2 | One voter and one learner | Both have it, as in a [cluster of two sites](../docs/ledger.md#clusters-of-two-sites) | Either node, while the ledger is in reach |
+| 3 to 6 | Three voters | Two have it | Any node |
+| 7 or more | Five voters, in different racks if possible | Three have it | Any two nodes |
+
+Two voters would stop at any failure, so at a site of two nodes the global ledger breaks the tie. Its record `log/SITE` has the log's *epoch* and says whether the learner is in step.
+A voter that has lost its learner clears that flag by compare-and-swap before it confirms anything alone. A learner that has lost its voter raises the epoch, which it may only while the flag is set, and starts from its own copy.
+A node cannot tell that it has been superseded, but then it confirms nothing, since that needs the learner or the flag. A site of two nodes that is dark and has one down cannot load. Today it cannot either.
+
+A site that has lost most of its members for a minute gets a new epoch in the same way, from its newest surviving copy. That copy may lack confirmed loads, which [leaves a debt](#lost-logs).
+
+## The records
+
+A *position* is the log's epoch and revision. All keys below are under the table's id.
+
+| In the site's log | Holds | Deleted |
+|---|---|---|
+| `load/ID`, `owed/run/ID`, `owed/by/LOADER`, `gone/ID`, `interrupted/ID` | As in the ledger today. A committed load's `Since` is its position. It also has the version of the ledger that it was judged against | Once it is published, and no cut and no open job's pin needs it |
+| `grant` | The site's copy of its grant, and whether a barrier has paused it | With the grant |
+| `event/POSITION` | A seal or a `--through` | As a load is |
+| `batch/N` | A merged batch that has yet to be published, with its range of positions | Once it is published |
+| `cut/ATTEMPT` | The position up to which that attempt reads | When the attempt is dead |
+
+| In the global ledger | Holds |
+|---|---|
+| `log/SITE` | The epoch, the members, and the flag for two nodes |
+| `grant/TABLE/SITE` | That the site may confirm loads of this table with these columns; the position that it has published; and who has paused it. The site's first load writes it, and the site gives it back after a week without loads |
+| `load/TABLE/ID` | A batch or a fold: today's `Load`, with `Positions` and `Units`. A large load is published by itself, unmerged |
+| The head's `FailedLoads` | The site's summary of its debts, as now. It serves status, alerts and the first look of the gate. The debts themselves leave the ledger |
+
+A batch's list of sources gains a table of members: each one's id, loader, time, options, files and range of rows. `braid loads` reads it, so users still see their own loads.
+
+## A load
+
+1. The command announces itself, offers its files, stores its splits and commits, with today's calls. Each write goes to the site's log.
+2. The offer is compared with the published files, as the nearest member of the ledger shows them, and with the tail. A load stays in the log until that member shows its batch, so the two leave no gap.
+3. A *plain* load only adds rows, in columns and types that the grant has. Its commit is the confirmation.
+4. Any other load needs the ledger: a table's first at this site, a new column, a wider type, a replacement, a heal. Its commit marks it as waiting. The publisher writes it to the ledger after the tail, with today's checks, and only then is it confirmed.
+   Meanwhile plain loads into partitions that it replaces wait. At a dark site it waits for `--patience`, and then fails with the reason, which leaves a debt as any failure does.
+
+`debt.go`, `payment.go` and `offer.go` decide and read nothing, so they stay. Only the store under them changes.
+A debt no longer rewrites the table's head, so 400 loaders can repay side by side.
+
+The publisher runs at the site's lead. It writes a table when the tail is a minute old, and at once for news that the gate goes by: a new partition, a seal, a watermark, a debt's beginning or end.
+One write has all the batches that are ready, and guards the grant's published position, so two leads cannot publish a load twice. A dark site goes on merging, and returns with one write.
+
+## How a job comes to include every confirmed load
+
+The submission pins a version V of the ledger, as now. The job has a share at each site that has rows **or a grant**, and a share's input is "V, and this attempt's cut".
+The driver asks every site for its cut while the submission is being written. A site answers in these steps:
+
+1. It reads its log through the log's leader, and waits for the commands that are open then and may have partitions which the job reads.
+2. It waits while it has a debt in those partitions, and reports that as the job's cause of waiting. With `--allow-partial` it reports a shortfall instead.
+3. It writes `cut/ATTEMPT` unless that exists, with the log's position. If the table has lost rows or changed its columns since V, the cut ends before the first load that was judged against that later version.
+   Otherwise the job could read both a dropped file and its second load.
+4. Its share is its loads in V, and the loads of its log from V's published position up to the cut.
+
+The job shows as running once every site that it must wait for has answered. Which sites those are is `concernOf`, unchanged. Other sites map and send meanwhile, and **none of that work is lost when a dark site returns with new rows.**
+
+A job that waits at the gate pins and asks when the gate opens. The gate goes by what is published, which has all partitions, seals and watermarks within a round trip.
+
+A job starts again in just two cases, both before it shows as running. A site has a debt that was paid only beyond such a shortened cut, as by a replacement. Or a site without a share has got its first grant since V, for a command that was open when it was asked.
+
+### Why that is exact
+
+- **No confirmed load is missed.** Take one that was confirmed before the submission. If it was published by V, the pin has it. Otherwise it is plain, since others are published before they are confirmed. So its site had a grant in V, and has a share.
+  It lies after V's published position. It lies before the cut, because the site read through its log's leader after the submission, and because a load that was judged against a later version than V was committed after it.
+- **None counts twice.** V has exactly the loads up to its published position, since one write moves both. The share adds only later positions. A later batch is not in V.
+- **The input never changes (rule 1).** The cut is written once, and the log keeps the loads before it while the attempt lives. A new lead or driver finds the same cut. If the log has a new epoch, the share fails and the attempt starts again.
+- **It is a state that the site really had:** a prefix of its log. Sites load independently, so any mix of their prefixes is a possible state of the table. No clock is involved.
+- **No failed load is missed.** A command is in the log before it searches, and step 1 sees it or its debt. A loader that reaches no majority of its site is refused, and says so. That is today's limit ([M620](bugs/M620.md)).
+- **The plan holds for rows that the planner has not seen.** It uses statistics only to choose, and each site prunes its own splits. [The prototype](#what-was-tried) tested that.
+
+An output records its cuts. It is stale only if a site has later positions in what it read, so the batch that publishes rows which it already has does not make it so.
+
+## What needs the whole cluster
+
+| Operation | Barrier | If a site with a grant is dark |
+|---|---|---|
+| A plain load, a seal, `--through`, `forgo` | None | It works there |
+| A new column, or a widening that is exact for all values | None, since older splits are read in their own types | It works elsewhere, and waits there |
+| `--replace`, `revert`, a heal | At its own site | It works elsewhere, and waits there |
+| A widening that depends on the values; dropping a column or a table; `--sites`; residency rules | At every site with a grant | It is refused, and names the site |
+| Dropping a partition or a load | At every site in reach | It drops what is published, and says that the site's unreported loads stay |
+| Retention | None | It goes on. The tail expires when it arrives |
+| A backup | At every site in reach | It goes on, and names the site whose newest loads it lacks |
+
+A barrier is two writes to the grant. The operation marks it paused, and the site answers by publishing its tail with that mark. The operation's own write guards the answer, and lifts the pause.
+A pause that is not used within 10 s is lifted by the site, by a write that makes that guard fail. So a site that goes dark while paused cannot load that table until it returns. The window is a second or so.
+
+Two checks can no longer be made before the confirmation. Both are made when the site publishes, and both hold jobs and lose nothing:
+
+- **A file that two sites load within the same minute.** The later batch is published with a debt that names both loads. `braid drop --load` or `braid forgo` ends it.
+- **A file that a dark site passes over as loaded, though its rows have been dropped meanwhile.** The command's end notes the units that it relied on, if the site has not heard from the ledger for 10 s. If one has gone, those files become the loader's debt, which its next run pays.
+  A drop that cannot reach a site returns only after those 10 s.
+
+## Folds, slices and copies
+
+A batch concatenates its members' splits by partition, and a fold concatenates an hour's batches. Neither sorts, so each member and each batch is a range of rows. The fold is published as a heal is:
+one write ends the batches and adds it, with `First` and `Was`, so older pins keep the batches and nobody takes the fold for new rows. Loads with other options or columns are not merged with each other.
+
+| Feature | Across a fold |
+|---|---|
+| Units of slices and copies | A unit stays one partition of one batch. A fold lists its batches' units with their rows, and `UnitOf` gives them all. `DivideLoads` gives a share the ranges that no slice covers, as a mask on a split. So no fold retires a slice or sends a byte over a link. The tail is in no slice |
+| Repeats | The fold's sources are its members'. A sorted file of their `FileMarks` lies beside the list, so a lookup reads one block for each hour of the partition |
+| `--replace`, retention, dropping a partition | They go by partitions, and are unchanged. Replaced rows are not folded |
+| `revert` | A replacement is never merged |
+| `drop --load` of a member | The site writes the batch or fold again without that range. The batch's unit changes, so its slices are retired |
+| Healing | A fold's files lie on hundreds of machines, and nobody can offer them together. `braid lost --owe` drops a lost fold and gives each loader its files as a debt |
+
+Seven sites then keep 168 records a day for a table, and 420 to 840 for the open hours. A million loads at 1,000 a minute leave about 1,000 records.
+Each row is written three times. A load with a split of 32 MB or more skips both merges.
+
+## Backups, restores, drains and old disks
+
+- **A backup** has no site's log. Its barrier puts all confirmed loads in the ledger first, and it holds their files as now.
+- **After a restore** a site sees the new era, and that the ledger's published position is behind its own. It publishes what its log still has, if the table has the same columns, and otherwise turns that into debts.
+  Loads that were published after the backup and have left the log are forgotten, as today, and their files can be loaded again. Cuts of the old era are deleted.
+- **A node's drain** moves its seat through the steward. The proof that its files are elsewhere also asks the log which loads are alive.
+- **A site's drain** begins with a barrier that ends its grants, and then moves published loads as now. Its debts' summary stays in the head.
+- **A forced removal** cannot know the tail. It leaves the debt below, which is today's warning for a removed site.
+- **A file's fate** is the log's to tell until its load is published or merged. A load that neither the log nor the ledger knows is kept (rule 6).
+
+### Lost logs
+
+A member with an old or empty disk gives up its seat, as in the ledger, and the others replace it. If the site must start a new epoch from a copy that may lack writes, it first records an unknown debt for each grant.
+That covers the partitions from the last published batch on, and says since when loads may be missing. Jobs wait until the operator has had the shippers load those files again, and has run `braid forgo`.
+The splits of forgotten loads stay on disk for a week. Today such a site's lost rows are known by name, so this is the design's real price: at most a minute's loads, or an outage's, are known only by their time.
+
+## The migration
+
+Existing loads stay as they are, with no positions. At its first start in the new format, each site:
+
+1. Founds its log, and records it in `log/SITE`.
+2. Copies its debts, open loads and interrupted loads from the ledger to the log, and then deletes them there by a write that guards each. A crash repeats both steps.
+3. Has each node apply the notices in its `outbox` to the log. The site gives no cut while a pointer names a node that has yet to do so.
+
+Open jobs with a provisional pin go back to the gate. Old small loads are folded in the background by the same code, each as its own unit. Only the reader of notices' files stays, under `node/label.go`.
+
+## What is deleted
+
+- `storage/outbox`, with its pointers, its survey and its catching up; `Notice.Delayed`, `Recent` and `Due`; the keys `delayed/`, `begun/`, `sealed/`, `rival/` and `owed/` of the ledger.
+- `ledger/provisional.go` but for `Hear`; `Job.Provisional`, `FailedAhead`, `NoticesSeen`, `NoticesDue`, `Awaited` and `Outdated`; `mostInquiries`.
+- In `driver/owed.go`, all but `concernOf`; the gate's wait for open loads (`late_loads.go`); `load_trips.go`, and the rivals of `commute.go`, since a site's commits can take turns in a few milliseconds.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| Keep the ledger, and batch each site's writes | It would raise the peak, but a load still crosses the links three times, and a dark site still fails |
+| Three synced files in place of consensus, as in the outbox | Two loaders could both confirm one file. Its pointers and witnesses are a weaker consensus, with two open races ([M3260](bugs/M3260.md), [M3266](bugs/M3266.md)) |
+| The lead's memory and a log file | Two leads may exist (rule 7) |
+| Have every site publish before each pin | It is simpler, but adds a round trip and two writes to each job, about 1 s. And no job could work ahead of a dark site, which now always returns with rows |
+| Pin provisionally, and start again if a site has a tail | With 1,000 shippers every site always has one |
+| Keep all of a site's loads only in its log | Every planner, drain, backup and drop would need each site, and a lost site would take the record of its loss with it |
+| Publish each load's record, many in a write | The ledger still grows by 7 KB for each |
+| Fold only along the slices' edges | One lost slice would void its neighbours, and the copies that they share a fold with |
+| Sort while folding | It would prune better, but members and units would be no ranges |
+
+## What was tried
+
+**The riskiest assumption is that a plan holds for rows that the planner has not seen.** If it did not, each dark site's return would restart every job.
+So the planner's tests were run with false statistics: each site seemed to have one value in each column and no NULL, and every third table seemed empty (`world.spread` in `plan/world_test.go`).
+All 300 random queries and the 22 of TPC-H gave DuckDB's answers. That does not cover the driver's choice of sites, nor slices. A rule that ever relies on bounds must now leave out tables that have a grant, and parcel 4 should keep that test.
+
+**A site's log is fast enough.** A cluster of one site has just such a group, and runs the very calls that the log will take. With three nodes on four busy cores:
+
+| `bench/ingest/run.py`, with `--sites 1 --nodes 3` | Measured | Target |
+|---|---|---|
+| `live --shippers 333`: a load's median and slowest 1% | 0.09 and 0.16 s | 0.3 and 2 s |
+| A job meanwhile, at the median | 1.5 times its idle 0.27 s. The 0.13 s more would overlap the submission's write at a distance | 1.5 times |
+| `peak --shippers 16` | 41 loads a second, at 59 ms in the cluster and 23 in the loader | 43 at each of seven sites |
+
+So 300 loads a second need 25 of the 32 cores, and **CPU will still bind.** A node spends a seventh of its time on its end of the reads of etcd, and the lead a tenth on judging fates. Parcel 2 should read each record once for each call.
+The shippers share their DuckDB children, so a `braid load` from cron costs about 100 ms more.
+
+**The next riskiest assumption was not tested:** that `voter` can run twice in a node. It has 5,100 lines, and knows of sites, eras and backups throughout. Parcel 1 should show that in its first hour, and the others do not wait for it.
+
+## The parcels
+
+First agree on one small commit: `piece.Position`, the records above, and package `sitelog` with a handle on any `kv.Store`. Parcels 2 to 4 then test against one embedded member (`ledgertest`).
+They land on one branch, and that reaches the main one only when the outbox is gone.
+
+| Parcel | Files | Done when |
+|---|---|---|
+| 1. The log | `ledger/voter` (a `Group` with its roster, fault domains, method names and folder), `node`, `serve/membership`, `serve/survey` | Sites of 1, 2, 3 and 7 nodes keep every confirmed write through kills, power cuts, old and empty disks, and drains. A new epoch leaves its debt |
+| 2. Loads | New `ledger/sitelog`, from tabledb's `announce*.go`, `debt_store.go`, `interrupted.go` and `forgo.go`; `service/load*.go` and `announce.go`; `keep/expire.go`; the migration; deleting `storage/outbox` | Every test and reproduction of debts holds on the log, and a dark site loads |
+| 3. Publishing and folds | New `run/publish` and `run/fold`; tabledb's `grant.go`, `fold.go`, `drop*.go`, `replace.go`, `seal.go` and `columns.go`; `ledger/slices_units.go`, the fates in `ledger`, and `site/sweep.go` | Each row of the table of barriers has a test, and `bench/ingest grow` meets its targets |
+| 4. Jobs | `driver/owed.go`, `pin.go`, `late_loads.go` and `attempt.go`; `ledger/provisional.go`; `job.Config.Holders`; the lead's listing of its share in `run/site`; `service/stale.go`; the simulator; the recorded check | A job keeps its work when a dark site returns. The check has many shippers, loads at a dark site and folds, and no confirmed row is lost or doubled |

@@ -41,7 +41,7 @@ type cut struct {
 func (f *file) cutOf(offset int64, text textfile.Options, onlyHeader bool) (c cut, _ error) {
 	quote, isCSV := []byte(cmp.Or(text.Quote, `"`)), f.Format == fileformat.CSV
 	c.end = offset
-	inQuotes, inHeader := false, isCSV && offset == 0 && !text.Headerless()
+	inQuotes, inHeader := false, isCSV && offset == 0
 	err := f.read(offset, func(from io.Reader) error {
 		for lines := bufio.NewReader(from); inHeader || !onlyHeader; {
 			line, err := lines.ReadBytes('\n')
@@ -52,7 +52,10 @@ func (f *file) cutOf(offset int64, text textfile.Options, onlyHeader bool) (c cu
 				return err
 			}
 			line = bytes.TrimPrefix(line, []byte("\uFEFF"))
-			isRow := inQuotes || len(bytes.TrimSpace(line)) > 0 && (text.Comment == "" || !bytes.HasPrefix(line, []byte(text.Comment)))
+			isRow := inQuotes || !text.IsComment(line) && !(inHeader && text.IsPreamble(bytes.TrimRight(line, "\r\n")))
+			if isRow && text.Headerless() {
+				inHeader = false
+			}
 			if isRow && isCSV && text.Quote != "none" {
 				inQuotes = inQuotes != hasOddQuotes(line, quote, []byte(text.Escape))
 			}

@@ -7,6 +7,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"braid/internal/base/textfile"
 	"braid/internal/run/load"
 )
 
@@ -219,6 +221,21 @@ func TestEveryRowCountsOnceThroughRotationsAndCrashes(t *testing.T) {
 	}
 }
 
+// logrotate loses such a line, and so does the follower. If it took the line, the copy would be shorter than what it has, and pass for a new file.
+func TestALineThatComesBetweenACopyAndItsTruncationDoublesNothing(t *testing.T) {
+	r := newRig(t)
+	out := r.appendTo("app.csv")
+	defer out.Close()
+	must(out.WriteString("n,text\n1,a\n"))
+	r.look(0)
+	r.write("app.csv.1", "n,text\n1,a\n")
+	must(out.WriteString("2,b\n"))
+	r.look(0)
+	must(0, out.Truncate(0))
+	r.look(2 * copyWithin)
+	r.want("1,a")
+}
+
 func TestABatchThatACrashLeftUnrecordedIsMadeAgain(t *testing.T) {
 	r := newRig(t)
 	r.write("a.csv", "n,text\n1,a\n")
@@ -314,6 +331,26 @@ func TestAFileWithoutLinesIsTakenOnlyOnceItIsFinished(t *testing.T) {
 		}
 		if len(r.loaded) != 1 {
 			t.Errorf("%s was loaded in %d parts", name, len(r.loaded))
+		}
+	}
+}
+
+func TestLaterLinesGetAllThatComesBeforeTheFirstRow(t *testing.T) {
+	for head, text := range map[string]textfile.Options{
+		"n,text\r\n":                   {},
+		"\uFEFFsep=;\nn;text\n":        {},
+		"# it's \"odd\n\nn,\"a\nb\"\n": {Comment: "#"},
+		"":                             {Columns: []string{"n", "text"}},
+		"sep=;\n":                      {Columns: []string{"n", "text"}},
+	} {
+		r := newRig(t)
+		r.Text = text
+		for _, rows := range []string{"", "1\n", "1\n2\n"} {
+			r.write("a.csv", head+rows)
+			r.look(0)
+		}
+		if got := slices.Sorted(maps.Values(r.loaded)); !slices.Equal(got, []string{head + "1\n", head + "2\n"}) {
+			t.Errorf("the copies have %q", got)
 		}
 	}
 }
