@@ -67,7 +67,8 @@ class Ingest:
     def count(self) -> tuple[float, int]:
         """Times a job that no cache has seen, and gives the number of files that it read, which must all be whole."""
         began, sql = now(), f"SELECT count(*), count(DISTINCT v) FROM t WHERE v <> -{time.time_ns()}"
-        rows, files = map(int, self.lab.at("a", "sql", "--format", "csv", sql).splitlines()[-1].split(","))
+        answer = self.lab.at("a", "sql", "--format", "csv", "--deadline", "20m", sql)  # if shippers give up, it waits
+        rows, files = map(int, answer.splitlines()[-1].split(","))
         assert rows == ROWS * files, f"{files} files have given {rows} rows"
         return now() - began, files
 
@@ -79,8 +80,8 @@ class Ingest:
         return self.lab.ask("a", "SELECT count(*) || '/' || sum(v) FROM t", want)
 
 
-def far_apart(sites: dict[str, str]) -> Lab:
-    return Lab(sites, lambda a, b: (200, 200))
+def far_apart(sites: dict[str, str], rtt_ms: int = 200) -> Lab:
+    return Lab(sites, lambda a, b: (200, rtt_ms))
 
 
 def alike(sites: int, nodes: int) -> dict[str, str]:
@@ -92,9 +93,9 @@ def ledger_mb(lab: Lab) -> float:
     return float(lab.lab("exec", "a", "--", "bash", "-c", script).split()[-1]) / 1e6
 
 
-def live(shippers: int, sites: int, nodes: int, seconds: int) -> None:
+def live(shippers: int, sites: int, nodes: int, seconds: int, rtt: int) -> None:
     """Each shipper lands a file a minute, while a job counts the table again and again."""
-    with far_apart(alike(sites, nodes)) as lab, ThreadPoolExecutor() as pool:
+    with far_apart(alike(sites, nodes), rtt) as lab, ThreadPoolExecutor() as pool:
         ingest = Ingest(lab)
         ingest.ship(lab.sites, "-files", 1)
         idle_s = min(ingest.count()[0] for _ in range(3))
@@ -219,7 +220,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     cases = parser.add_subparsers(required=True)
     for case, defaults in (
-        (live, {"shippers": 1000, "sites": 3, "nodes": 1, "seconds": 120}),
+        (live, {"shippers": 1000, "sites": 3, "nodes": 1, "seconds": 120, "rtt": 200}),
         (peak, {"shippers": 224, "sites": 7, "nodes": 1, "seconds": 40}),
         (dark, {"shippers": 400, "seconds": 1800}),
         (grow, {"totals": [200, 1000, 3000]}),
