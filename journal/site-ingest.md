@@ -11,7 +11,7 @@
 | A load takes 0.3 s | 1.3 s | Three writes in a row, each of two round trips |
 | A job takes 1.5 times its idle time | 3.0 times | It waits for the open loads, and so for their writes. Then it needs two writes of its own |
 | 300 loads a second on 32 cores | 45 on four | CPU: 50 ms in the cluster and 25 in the loader. At seven sites every member applies every write, and every lead judges it |
-| No load fails at a dark site | All fail | The ledger is out of reach. Afterwards each repaid debt rewrites the table's head, so loaders recover one at a time |
+| No load fails at a dark site | All fail | The ledger is out of reach. Afterwards each repaid debt rewrites the table's head, so 32 loaders take 20 s to recover, and 400 keep timing each other out |
 | A million loads take 100 MB | 7 KB each | One record for each load |
 | A scan costs twice that of large loads | 20 times, at 6,000 loads | One split, one list and one signature for each load |
 
