@@ -100,14 +100,14 @@ def main() -> int:
     sql.program()
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool:
         plan = Plan(Path(scratch, "in"), Options(**{field.name: getattr(args, field.name) for field in fields(Options)} | {"new": args.new / 100}))
-        print(f"seed {args.seed} is drawn:", pairs({"bound_s": plan.bound_s, "new_share": plan.new_share, "at_s": time.monotonic() - began}), flush=True)
-        answers = pool.submit(plan.answers)  # while the lab starts
+        filled, answers = pool.submit(plan.fill), pool.submit(plan.answers)  # in turn, while the lab starts and the first day passes
         lab = Lab(args.braid, Path(scratch))
         player = Player(plan, lab, args.timeout)
         with lab.up(plan.root):
             try:
                 player.set_up(MODES[args.mode])
-                answers.result()
+                filled.result()
+                print(f"seed {args.seed} is drawn:", pairs({"bound_s": plan.bound_s, "new_share": plan.new_share, "at_s": time.monotonic() - began}), flush=True)
                 player.play()
             finally:
                 if args.logs:

@@ -147,10 +147,12 @@ class Data(make_days.Days):
                 sql.run(f"""COPY (FROM read_parquet('{first}', hive_partitioning = false) WHERE hash({freight_days.TIMES[delivery.table]}) % 20 > 0)
                     TO '{file.path}' (COMPRESSION zstd)""", self.root)
 
-    def write_files(self) -> None:
+    def write_small_tables(self) -> None:
         for table, select in SMALL_TABLES.items():
             (folder := self.root / "data" / NAMES[0] / table).mkdir(parents=True)
             sql.run(f"{self.macros} COPY ({select}) TO '0.parquet'", folder)
+
+    def write_files(self) -> None:
         largest_first = sorted(self.exports, key=lambda export: NAMES.index(export[1][0].path.parts[-5]))
         side_by_side(lambda export: self.write_export(*export), largest_first, CORES)
         side_by_side(self.write_again, [delivery for delivery in self.deliveries if delivery.resent or delivery.replaces], CORES)

@@ -5,7 +5,6 @@ import random
 import statistics
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 import bound
@@ -23,6 +22,7 @@ MIDDAYS = list(map(jobs.midday, range(len(MIDDAY_HOURS))))
 FAULT_AT_S, FAULT_FOR_S = 4, 15  # from when the last log was due, so that even a short night meets it
 SWING_EVERY_S, SWING_FOR_S = 10, 1200
 LEAST_MBPS, SPREAD = .5, 12  # the slowest link that the lab holds to its rate; the fastest link over the slowest
+SLOWEST_MEGABITS = 20  # about what the slowest link carries of a cold night at scale 1, which is a first guess at the rates
 EARLIER_QUESTIONS = 2  # on each earlier night
 BATCH, MOST_QUESTIONS = 12, 96  # new questions are measured so many at a time
 
@@ -43,23 +43,41 @@ class Options:
 
 
 class Plan:
+    """A new plan has only what the lab needs in order to start. `fill` does the slow part meanwhile."""
+
     def __init__(self, root: Path, options: Options) -> None:
         self.root, self.options, self.last = root, options, options.earlier + 1
         self.data = Data(root, options.seed, options.scale, self.last)
-        self.data.plan(options.lump)
-        self.data.write_files()
-        self.rows = Rows(self.data)
+        self.data.write_small_tables()
         self.recurring = jobs.recurring(options.seed, options.lesser)
-        self.shuffles = self.measure(self.recurring + self.questions(self.last, range(BATCH if options.new else 0)))
-        self.nights = {night: self.recurring + self.questions(night, range(EARLIER_QUESTIONS if options.new else 0)) for night in range(1, self.last)}
-        self.nights[self.last], self.changed = self.last_night()
-        self.new_share = self.megabytes(self.changed) / self.megabytes({model.name for model in self.nights[self.last]})
 
         rng = self.rng("faults")
         self.nodes = {name: max(2, math.ceil(slots / 3)) for name, slots, _ in SITES}
         self.dark, self.killed, large = rng.choice(NAMES), rng.choice(NAMES), rng.choice(NAMES[:2])
         self.failing = f"{large}/{rng.randrange(self.nodes[large])}"
-        self.draw_links()
+
+        rng, pairs = self.rng("links"), list(itertools.combinations(NAMES, 2))
+        self.relative = dict(zip(pairs, rng.sample([SPREAD ** (n / (len(pairs) - 1)) for n in range(len(pairs))], len(pairs))))
+        self.waves = {pair: (rng.uniform(40, 100), rng.uniform(0, math.pi)) for pair in pairs}
+        self.rtt_ms = {pair: rng.randrange(30, 250) for pair in pairs}
+        self.slowest = min(pairs, key=self.relative.__getitem__)
+        self.slowest_mbps = SLOWEST_MEGABITS * options.scale / options.bound_s
+        (root / "scenario.yaml").write_text(yaml.safe_dump(self.scenario(self.lifted)))
+
+    def fill(self) -> None:
+        """Writes the files, measures the jobs on them, and from that chooses the last night's new work and the links' rates."""
+        options = self.options
+        self.data.plan(options.lump)
+        self.data.write_files()
+        self.rows = Rows(self.data)
+        self.shuffles = self.measure(self.recurring + self.questions(self.last, range(BATCH if options.new else 0)))
+        self.nights = {night: self.recurring + self.questions(night, range(EARLIER_QUESTIONS if options.new else 0)) for night in range(1, self.last)}
+        self.nights[self.last], self.changed = self.last_night()
+        self.new_share = self.megabytes(self.changed) / self.megabytes({model.name for model in self.nights[self.last]})
+        for _ in range(2):  # so that every seed's cold night takes about as long
+            self.slowest_mbps *= self.bound() / options.bound_s
+        self.slowest_mbps *= options.speed
+        self.bound_s = self.bound()
 
     def rng(self, purpose: str) -> random.Random:
         return random.Random(f"{purpose} {self.options.seed}")
@@ -97,29 +115,18 @@ class Plan:
             answers.play()
         return found
 
-    def draw_links(self) -> None:
-        """The seed deals the rates to the links. All are then scaled alike, so that every seed's cold night takes about as long."""
-        rng, pairs = self.rng("links"), list(itertools.combinations(NAMES, 2))
-        drawn = rng.sample([SPREAD ** (n / (len(pairs) - 1)) for n in range(len(pairs))], len(pairs))
-        waves = [(rng.uniform(40, 100), rng.uniform(0, math.pi)) for _ in pairs]
-        self.rtt_ms = {pair: rng.randrange(30, 250) for pair in pairs}
-        shuffles = [shuffle for model in self.nights[self.last] for shuffle in self.shuffles[model.name]]
+    def rate(self, pair: tuple[str, str], at: float = 0) -> float:
+        """A link's real rate, at so many seconds after the last log is due."""
+        return swinging(max(LEAST_MBPS, self.slowest_mbps * self.relative[pair]), *self.waves[pair], at)
 
-        def bound_at(factor: float) -> float:
-            self.rates = {pair: partial(swinging, max(LEAST_MBPS, factor * low), *wave) for pair, low, wave in zip(pairs, drawn, waves)}
-            events = [{"at": f"{at}s", **event} for at, event in self.swings(0)]
-            return bound.seconds(self.scenario(lambda pair: self.rates[pair](0)) | {"events": events}, shuffles)
-
-        factor = self.options.scale
-        for _ in range(2):
-            factor *= bound_at(factor) / self.options.bound_s
-        self.bound_s = bound_at(factor * self.options.speed)
-        self.slowest = pairs[drawn.index(min(drawn))]
-        (self.root / "scenario.yaml").write_text(yaml.safe_dump(self.scenario(self.lifted)))
+    def bound(self) -> float:
+        events = [{"at": f"{at}s", **event} for at, event in self.swings(0)]
+        return bound.seconds(self.scenario(self.rate) | {"events": events},
+                             [shuffle for model in self.nights[self.last] for shuffle in self.shuffles[model.name]])
 
     def lifted(self, pair: tuple[str, str]) -> float:
         """Before the real rates begin, a link is steady at a multiple of its mean."""
-        return min(LIFTED_MBPS, round(self.options.lift * statistics.mean(map(self.rates[pair], range(SWING_FOR_S))), 2))
+        return min(LIFTED_MBPS, round(self.options.lift * statistics.mean(self.rate(pair, at) for at in range(SWING_FOR_S)), 2))
 
     def scenario(self, mbps: Callable[[tuple[str, str]], float]) -> dict:
         return {"sites": [{"name": name, "nodes": self.nodes[name], "cores": math.ceil(slots / self.nodes[name])} for name, slots, _ in SITES],
@@ -127,7 +134,7 @@ class Plan:
 
     def swings(self, since: float) -> list[tuple[float, dict]]:
         """Each link's rate at `since` and then every ten seconds. Time 0 is when the last log is due."""
-        return [(at, {"link": list(pair), "mbps": rate(at)}) for n, (pair, rate) in enumerate(self.rates.items())
+        return [(at, {"link": list(pair), "mbps": self.rate(pair, at)}) for n, pair in enumerate(self.relative)
                 for at in [since, *range(n % SWING_EVERY_S - SWING_FOR_S, SWING_FOR_S, SWING_EVERY_S)] if at >= since]
 
     def events(self) -> list[tuple[float, dict]]:

@@ -100,7 +100,7 @@ class Loaders:
 class Player:
     def __init__(self, plan: Plan, lab: Lab, timeout: float) -> None:
         self.plan, self.lab, self.timeout = plan, lab, timeout
-        self.nights = [Night(number, models, lab.scratch / f"results/{number}") for number, models in plan.nights.items()]
+        self.nights: list[Night] = []
 
     def set_up(self, policy: list[str]) -> None:
         """The lab's nodes may attach nothing, so this does as an operator would: it edits their configuration, and restarts them."""
@@ -206,6 +206,8 @@ class Player:
 
     def play(self) -> None:
         """The last nights are fetched at the end, since a pause between them would let work ahead go uncounted."""
+        self.nights = [Night(number, models, self.lab.scratch / f"results/{number}") for number, models in self.plan.nights.items()]
+        side_by_side(lambda pair: self.lab.event({"link": pair, "mbps": self.plan.lifted(pair)}), self.plan.relative)
         for night in self.nights:
             if night.number == max(1, self.plan.last - KEPT_NIGHTS + 2):
                 self.lab.repeat(NAMES[0], "policy", "--replaced", "6h")
@@ -216,7 +218,7 @@ class Player:
             if night.number == 1:
                 side_by_side(lambda table: self.lab.repeat(NAMES[0], "retain", table, "--days", WINDOW_DAYS + 1), set(RAW) - {FOLDER, ICEBERG})
         began, left = time.monotonic(), [site for site in NAMES if site != self.plan.killed]
-        side_by_side(lambda pair: self.lab.event({"link": pair, "mbps": LIFTED_MBPS}), self.plan.rates)
+        side_by_side(lambda pair: self.lab.event({"link": pair, "mbps": LIFTED_MBPS}), self.plan.relative)
         self.fetch(self.nights[-1], left)
         self.nights[-1].figures["fetch_s"] = time.monotonic() - began
         side_by_side(lambda night: self.fetch(night, left), self.nights[-KEPT_NIGHTS:-1])
@@ -230,4 +232,4 @@ class Player:
             shutil.copy(self.lab.scratch / f"nights/night-{self.plan.last}/{job.name}.sql", folder / "jobs")
             with suppress(Refused):  # a job that was refused has no plan
                 (folder / "jobs" / f"{job.name}.txt").write_text(self.lab.at(site, "explain", job.id, "--patience", "5s"))
-        side_by_side(explain, self.nights[-1].jobs, WORKERS)
+        side_by_side(explain, [job for night in self.nights[-1:] for job in night.jobs], WORKERS)
