@@ -1,10 +1,11 @@
 """The least time in which the links could carry a cold night. It knows nothing of braid.
 
 A linear program chooses among all merge trees, relays, reducers and second sites. It foresees the links' rates, and pays nothing
-for computing. Rows are as large as in sorted zstd Parquet, and each job sends its own. So it is no strict floor: an engine that
-shares a shuffle between jobs, codes rows more tightly, or sends them before the night, can beat it.
+for computing. Rows are as large as in sorted zstd Parquet, and of each group's min or max only the winning value is sent.
+It is no strict floor: an engine that shares a shuffle between jobs, codes rows more tightly, or sends them before the night, can beat it.
 """
 import itertools
+import re
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -27,11 +28,12 @@ TIGHT = "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION v2, WRITE_BLOOM_FILTE
 class Shuffle:
     """Keys that are spread alike over the sites. Sizes are in MB, and a set of sites is an index with a bit for each."""
 
-    merged: np.ndarray  # the partial results of each set of sites, once they are merged
+    plain: np.ndarray  # the partial results of each set of sites, once they are merged
+    merged: np.ndarray  # the same without the values that lose a min or max
     output: float = 0
 
     def held_mb(self) -> np.ndarray:
-        return self.merged[1 << np.arange(len(self.merged).bit_length() - 1)]
+        return self.plain[1 << np.arange(len(self.plain).bit_length() - 1)]
 
     def plain_mb(self) -> float:
         """What it sends without relays, if the site with the most rows reduces them and the whole output is copied."""
@@ -59,13 +61,19 @@ def parquet_mb(setup: str, queries: Sequence[str]) -> np.ndarray:
 
 
 def sizes_by_home(views: Sequence[str], all_views: str, partial: str, stays: bool) -> dict[int, np.ndarray]:
-    """Divides a partial result by the site that has most of each range of its first column, or -1 if none has."""
+    """Divides a partial result by the site that has most of each range of its first column, or -1 if none has.
+
+    Each part has two rows, which are a Shuffle's `plain` and `merged`.
+    """
     sites = len(views)
+    extremes = re.findall(r"\b(?:min|max)\(\w+\) AS (\w+)", partial.partition("FROM ")[0])
     with tempfile.TemporaryDirectory() as scratch:
         kept = f"ATTACH '{scratch}/parts.db' AS parts;"
         for n, script in enumerate(views):
             sql.run(f"{script} {kept} CREATE TABLE parts.p{n} AS {partial}", scratch)
-        *held, whole = parquet_mb(all_views + kept, [*(f"FROM parts.p{n}" for n in range(sites)), partial])
+        results = [*(f"FROM parts.p{n}" for n in range(sites)), partial]
+        plain = parquet_mb(all_views + kept, results)
+        lean = parquet_mb(all_views + kept, [f"SELECT * EXCLUDE ({', '.join(extremes)}) FROM ({rows})" for rows in results]) if extremes else plain
         keys = " UNION ALL ".join(f"SELECT #1 AS key, {n} AS site FROM parts.p{n}" for n in range(sites))
         found = sql.run(f"""SET threads = 1; {kept} SELECT site, stretch, count(*) FROM (SELECT site,
             floor(percent_rank() OVER (ORDER BY key) * {RANGES - 1})::INTEGER AS stretch FROM ({keys}) USING SAMPLE {SAMPLE} ROWS (reservoir, 1)) GROUP BY ALL""", scratch)
@@ -74,8 +82,14 @@ def sizes_by_home(views: Sequence[str], all_views: str, partial: str, stays: boo
         counts[int(site), int(stretch)] = int(count)
     shares = counts / np.maximum(1, counts.sum(axis=1, keepdims=True))
     homes = np.where(shares.max(axis=0) > 2 * np.median(shares, axis=0), shares.argmax(axis=0), -1)
-    parts = dict(enumerate(np.diag(held))) if stays else {int(home): held * shares[:, homes == home].sum(axis=1) for home in set(homes)}
-    return {home: merged_sizes(part, whole / sum(held)) for home, part in parts.items() if part.any()}
+    parts = dict(enumerate(np.eye(sites))) if stays else {int(home): shares[:, homes == home].sum(axis=1) for home in set(homes)}
+
+    def sizes(part: np.ndarray) -> np.ndarray:
+        whole, rest = (merged_sizes(mb[:-1] * part, mb[-1] / mb[:-1].sum()) for mb in (plain, lean))
+        winners = members(sites) @ (plain[:-1] * part) / (plain[:-1] * part).sum()  # each set's share of the winning values
+        return np.array([whole, rest + max(0, whole[-1] - rest[-1]) * winners])
+
+    return {home: sizes(part) for home, part in parts.items() if part.any()}
 
 
 def measure(views: Callable[[str, str | None], str], sites: Sequence[str], query: str, partials: Sequence[str],
@@ -86,12 +100,12 @@ def measure(views: Callable[[str, str | None], str], sites: Sequence[str], query
     A job without partials reads rows that lie together already, so it only copies its output.
     """
     [output] = parquet_mb(views(query, None), [query])
-    merged: dict[int, np.ndarray] = defaultdict(lambda: np.zeros(1 << len(sites)))
+    merged: dict[int, np.ndarray] = defaultdict(lambda: np.zeros((2, 1 << len(sites))))
     for partial in partials:
         for home, sizes in sizes_by_home([views(partial, site) for site in sites], views(partial, None), partial, stays).items():
             merged[home] += sizes
-    whole = sum(sizes[-1] for sizes in merged.values())
-    return [Shuffle(sizes, output * sizes[-1] / whole) for sizes in merged.values()] or [Shuffle(merged[-1], output)]
+    whole = sum(plain[-1] for plain, _ in merged.values())
+    return [Shuffle(plain, least, output * (plain[-1] / whole if whole else 1)) for plain, least in list(merged.values()) or [merged[-1]]]
 
 
 class Trees:

@@ -25,9 +25,9 @@ from warehouse_plan import Options, Plan
 from warehouse_play import Night, Player
 
 MODES = {"cold": ["--slices", "off"], "default": [], "copies": ["--copies", "auto"]}
-FULL = {"scale": 2., "bound_s": 58., "hour_s": 30., "lift": 8., "earlier_day_s": 8., "lump": 0, "lesser": 34}
+FULL = {"scale": 2., "links_s": 58., "hour_s": 30., "lift": 8., "earlier_day_s": 8., "lump": 0, "lesser": 34}
 FORMS = {"full": FULL,
-         "small": FULL | {"scale": .15, "bound_s": 10., "hour_s": 16., "lift": 6., "earlier_day_s": 4., "lump": 4, "lesser": 6},
+         "small": FULL | {"scale": .15, "links_s": 10., "hour_s": 16., "lift": 6., "earlier_day_s": 4., "lump": 4, "lesser": 6},
          "slow": FULL | {"hour_s": 60., "lift": 1., "earlier_day_s": 1440.}}
 PLANTED = "dim_parcels"
 
@@ -75,7 +75,7 @@ def parse() -> argparse.Namespace:
     add("--speed", type=float, default=1, help="multiplies the links' rates; at 100 they do not bind")
     add("--earlier", type=int, choices=range(1, 60), default=2, metavar="NIGHTS", help="how many come before the one that is scored")
     add("--scale", type=float, help="multiplies the rows and the keys. This flag and the next six override the form")
-    add("--bound-s", type=float, help="the links are scaled to give a cold night this bound, but none is under 0.5 Mbps")
+    add("--links-s", type=float, help="the links are scaled so that a cold night's plain partial results need this long, but none is under 0.5 Mbps")
     add("--hour-s", type=float, help="the length of an hour at real rates")
     add("--lift", type=float, help="how many times faster links and hours are until 21:30 of the last day")
     add("--earlier-day-s", type=float, help="the length of each earlier day")

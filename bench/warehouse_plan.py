@@ -4,7 +4,7 @@ import math
 import random
 import statistics
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import bound
@@ -33,7 +33,7 @@ class Options:
     scale: float
     new: float  # the share of a cold night's bytes that is new or edited on the last night
     earlier: int  # nights before that one
-    bound_s: float  # the links are scaled so that a cold night's bound is about this
+    links_s: float  # the links are scaled so that a cold night's plain partial results need about this long
     speed: float  # multiplies the links' rates after that
     hour_s: float
     lift: float  # until DARK_FROM, links are this many times faster and hours as many times shorter
@@ -61,7 +61,7 @@ class Plan:
         self.waves = {pair: (rng.uniform(40, 100), rng.uniform(0, math.pi)) for pair in pairs}
         self.rtt_ms = {pair: rng.randrange(30, 250) for pair in pairs}
         self.slowest = min(pairs, key=self.relative.__getitem__)
-        self.slowest_mbps = SLOWEST_MEGABITS * options.scale / options.bound_s
+        self.slowest_mbps = SLOWEST_MEGABITS * options.scale / options.links_s
         (root / "scenario.yaml").write_text(yaml.safe_dump(self.scenario(self.lifted)))
 
     def fill(self) -> None:
@@ -75,7 +75,7 @@ class Plan:
         self.nights[self.last], self.changed = self.last_night()
         self.new_share = self.megabytes(self.changed) / self.megabytes({model.name for model in self.nights[self.last]})
         for _ in range(2):  # so that every seed's cold night takes about as long
-            self.slowest_mbps *= self.bound() / options.bound_s
+            self.slowest_mbps *= self.bound(is_plain=True) / options.links_s
         self.slowest_mbps *= options.speed
         self.bound_s = self.bound()
 
@@ -119,10 +119,11 @@ class Plan:
         """A link's real rate, at so many seconds after the last log is due."""
         return swinging(max(LEAST_MBPS, self.slowest_mbps * self.relative[pair]), *self.waves[pair], at)
 
-    def bound(self) -> float:
+    def bound(self, is_plain: bool = False) -> float:
         events = [{"at": f"{at}s", **event} for at, event in self.swings(0)]
-        return bound.seconds(self.scenario(self.rate) | {"events": events},
-                             [shuffle for model in self.nights[self.last] for shuffle in self.shuffles[model.name]])
+        shuffles = [replace(shuffle, merged=shuffle.plain) if is_plain else shuffle
+                    for model in self.nights[self.last] for shuffle in self.shuffles[model.name]]
+        return bound.seconds(self.scenario(self.rate) | {"events": events}, shuffles)
 
     def lifted(self, pair: tuple[str, str]) -> float:
         """Before the real rates begin, a link is steady at a multiple of its mean."""
