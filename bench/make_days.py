@@ -19,24 +19,19 @@ from make import SITES
 
 FIRST_DAY = date(2027, 1, 1)
 ZONES = [1, -6, 9, 5.5, -3, 1, 11]  # each site's hours from UTC
-LATE_SHARE, LATE_HOURS = .02, 3
 
 
 @dataclass
 class Shape:
     cold: int  # nights before the one that is scored
     day_s: int
-    hourly: bool  # or else each site loads each table once, at the day's end
     volume: float  # multiplies a day's rows, but not the numbers of sensors, cards, customers and SKUs
     windows: dict[str, int]  # how many days each of those jobs reads
-    speed: float = 1  # multiplies the links' rates
 
 
 SHAPES = {
-    "days": Shape(2, 165, True, 1, {"cards": 7, "customers": 7, "stock": 7, "repeat-disputes": 7}),
-    "windows": Shape(3, 30, False, .13, {"cards": 30, "customers": 30, "stock": 14, "repeat-disputes": 30, "sensors": 30, "journeys": 14}),
-    "short-days": Shape(2, 100, True, .6, {"cards": 4, "customers": 4, "stock": 4, "repeat-disputes": 4}, 1.5),
-    "all-at-once": Shape(2, 30, False, 1.4, {}),
+    "windows": Shape(3, 30, .13, {"cards": 30, "customers": 30, "stock": 14, "repeat-disputes": 30, "sensors": 30, "journeys": 14}),
+    "all-at-once": Shape(2, 30, 1.4, {}),
 }
 
 
@@ -51,22 +46,22 @@ class Days:
         self.shape, self.seed, self.scale, self.rng = shape, seed, scale, random.Random(seed)
         self.days = range(shape.cold + scored)
         self.macros = freight.macros(seed) + freight_days.macros(scale, shape.volume, [self.hours("shipments", n) for n in range(len(SITES))])
-        self.copies: list[tuple[str, str, bool]] = []  # a folder, its rows, and whether it has one for each hour
+        self.copies: list[tuple[str, str]] = []  # a folder and its rows
 
     def hours(self, table: str, n: int) -> list[int]:
         """Site n's rows in each hour of UTC. There are four times as many at 14:00, local time, as at 02:00."""
         rows = freight_days.TABLES[table][0] * self.scale * self.shape.volume * SITES[n][2]
         return [math.ceil(rows / 24 * (1 + .6 * math.cos((hour + .5 + ZONES[n] - 14) * math.pi / 12))) for hour in range(24)]
 
-    def folder(self, top: str, table: str, n: int, day: int, only: int | None = None) -> str:
-        """Plans the files of a site's day. Those of `only` one hour are a correction, with other rows and fewer."""
-        counts = [(hour, rows if only is None else math.ceil(.95 * rows)) for hour, rows in enumerate(self.hours(table, n)) if only in (None, hour)]
+    def folder(self, top: str, table: str, n: int, day: int) -> str:
+        """Plans the files of a site's day."""
+        counts = list(enumerate(self.hours(table, n)))
         # i numbers the rows of all days. `clock` is in hours, from far enough back to be positive.
-        source = f"""(SELECT *, {n} AS site, '{SITES[n][0]}' AS region, (({day + 100} * 24 + hour) * 16 + {n + 8 * (only is not None)})::BIGINT * 10000000000 + j AS i,
+        source = f"""(SELECT *, {n} AS site, '{SITES[n][0]}' AS region, (({day + 100} * 24 + hour) * 16 + {n})::BIGINT * 10000000000 + j AS i,
             {day + 100} * 24 + hour + j / size AS clock, TIMESTAMP '{FIRST_DAY + timedelta(day)}' + to_seconds(hour * 3600 + j * 3600 // size) AS t
             FROM (SELECT *, unnest(range(size)) AS j FROM (VALUES {str(counts)[1:-1]}) v(hour, size)))"""
         path, columns = f"{top}/{SITES[n][0]}/{table}/day={FIRST_DAY + timedelta(day)}", freight_days.TABLES[table][1]
-        self.copies.append((path, f"SELECT {columns}, lpad(hour::VARCHAR, 2, '0') AS hour FROM {source}", self.shape.hourly))
+        self.copies.append((path, f"SELECT {columns}, lpad(hour::VARCHAR, 2, '0') AS hour FROM {source}"))
         return path
 
     def history(self) -> None:
@@ -75,19 +70,15 @@ class Days:
             longest = max([2, *(days for name, days in self.shape.windows.items() if f" {table} " in freight_days.WINDOWS[name])])
             for day in range(1 - longest, 0):
                 self.folder("data", table, n, day)
-        self.copies.append(("data/hamburg/routes", freight_days.ROUTES, False))
+        self.copies.append(("data/hamburg/routes", freight_days.ROUTES))
 
     def loads(self, day: int) -> list[dict]:
+        """Each site loads each table once, at the day's end."""
         loads = []
         for table, (n, (site, _, _)) in itertools.product(freight_days.TABLES, enumerate(SITES)):
             path = self.folder("later", table, n, day)
-            due = {f"{path}/hour={hour:02}": min(24, hour + 1 + LATE_HOURS * (self.rng.random() < LATE_SHARE)) / 24 for hour in range(24)}
-            loads += [{"at": round(at, 4), "site": site, "table": table, "path": path} for path, at in (due if self.shape.hourly else {path: 1}).items()]
-        if self.shape.hourly:
-            n, hour = self.rng.randrange(len(SITES)), self.rng.randrange(6)
-            path = f"{self.folder('later/fixed', 'readings', n, day, hour)}/hour={hour:02}"
-            loads.append({"at": .52, "site": SITES[n][0], "table": "readings", "path": path, "replace": True})
-        return sorted(loads, key=lambda load: load["at"])
+            loads.append({"at": 1, "site": site, "table": table, "path": path})
+        return loads
 
     def network(self) -> dict:
         """Links that swing fourfold for half an hour, and are mostly near their lowest rate; and a node fault each day."""
@@ -97,12 +88,11 @@ class Days:
         links, events = [], []
         for pair, low in zip(pairs, lowest):
             period, phase = self.rng.uniform(40, 100), self.rng.uniform(0, math.pi)
-            rate = partial(swinging, low * self.shape.speed, period, phase)
+            rate = partial(swinging, low, period, phase)
             links.append({"between": list(pair), "mbps": rate(0), "rtt_ms": self.rng.randrange(30, 250)})
             events += [(at, {"link": list(pair), "mbps": rate(at)}) for at in range(self.rng.randrange(1, 11), 1800, 10)]
         for day, fault in zip(self.days, itertools.cycle(["wipe", "pause", "kill"])):
-            # With hourly loads this is in the daytime, if the nights before it took 15 to 95 s each.
-            at = round(.6 * self.shape.day_s + day * (self.shape.day_s + (50 if self.shape.hourly else 75)))
+            at = round(.6 * self.shape.day_s + day * (self.shape.day_s + 75))
             events.append((at, {fault: f"{self.rng.choice(SITES[:5])[0]}/{self.rng.randrange(2)}", "for": "10s"}))
         return {"sites": [{"name": name, "nodes": 2, "cores": math.ceil(nodes / 2)} for name, nodes, _ in SITES], "links": links,
                 "events": [{"at": f"{at}s", **what} for at, what in sorted(events, key=lambda event: event[0])]}
@@ -125,10 +115,9 @@ class Days:
         return {name: query.format(when=when[name], date=today) for name, query in jobs.items()}
 
     def write(self, root: Path) -> None:
-        def copy(path: str, select: str, hourly: bool) -> None:
+        def copy(path: str, select: str) -> None:
             (root / path).mkdir(parents=True)
-            target = f"'{path}' (PARTITION_BY hour," if hourly else f"'{path}/data_0.parquet' ("
-            sql.run(f"SET threads = 1; {self.macros} COPY ({select}) TO {target} FORMAT parquet, COMPRESSION zstd)", root)
+            sql.run(f"SET threads = 1; {self.macros} COPY ({select}) TO '{path}/data_0.parquet' (FORMAT parquet, COMPRESSION zstd)", root)
 
         for day in self.days:
             (root / f"nights/{day + 1}").mkdir(parents=True)

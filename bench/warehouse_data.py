@@ -27,6 +27,7 @@ LAST_DAY = date(2027, 1, 4)
 SMALL_LOADS, FOLDER, ICEBERG = "readings", "scans", "payments"  # the other tables are loaded once an hour
 FILES_AN_HOUR = 4  # of SMALL_LOADS
 WINDOWED = ["payments", "shipments", "stock"]
+LATE_SHARE, LATE_HOURS = .02, 3
 RESENT_SHARE = .02
 LUMPED_HOURS = 20
 SMALL_TABLES = {
@@ -66,10 +67,10 @@ class Delivery:
 
 
 class Data(make_days.Days):
-    """The rows of `days`, except that each site's last hour is a full 24th of its day."""
+    """The rows of make_days.py, except that each site's last hour is a full 24th of its day."""
 
     def __init__(self, root: Path, seed: int, scale: float, nights: int) -> None:
-        super().__init__(make_days.Shape(nights - 1, 0, True, 1, {}), seed, scale)
+        super().__init__(make_days.Shape(nights - 1, 0, 1, {}), seed, scale)
         self.root, self.nights, self.rng = root, nights, random.Random(f"deliveries {seed}")
         self.deliveries: list[Delivery] = []
         self.exports: list[tuple[str, list[File]]] = []
@@ -85,7 +86,7 @@ class Data(make_days.Days):
     def export(self, table: str, n: int, night: int, starts: list[float]) -> list[File]:
         """Plans the files of a site's day, one for each period, given the hours at which those start."""
         self.folder("later", table, n, (self.date(night) - make_days.FIRST_DAY).days)
-        path, select, _ = self.copies.pop()
+        path, select = self.copies.pop()
         signed = "REPLACE ((card >> 1)::BIGINT AS card)" if table == ICEBERG else ""  # Iceberg has no unsigned type
         time = freight_days.TIMES[table]
         parts = [bisect.bisect(starts, turn / FILES_AN_HOUR) - 1 for turn in range(24 * FILES_AN_HOUR)]
@@ -104,7 +105,7 @@ class Data(make_days.Days):
             starts = [*range(0, lumped, lump or 1), *(part / each for part in range(lumped * each, 24 * each))]
         files = self.export(table, n, night, starts)
         for turn, file in enumerate(files):
-            due = min(24, file.end + make_days.LATE_HOURS * (self.rng.random() < make_days.LATE_SHARE))
+            due = min(24, file.end + LATE_HOURS * (self.rng.random() < LATE_SHARE))
             lane = turn % FILES_AN_HOUR if table == SMALL_LOADS else 0
             self.deliveries.append(Delivery(night, due, NAMES[n], table, [file], lane=lane))
             if table not in (FOLDER, ICEBERG) and due < 23 and self.rng.random() < RESENT_SHARE:

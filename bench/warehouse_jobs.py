@@ -92,7 +92,7 @@ LESSER_SENDS = {"top_customers": "SELECT customer, sum(price), count(*) FROM {} 
 
 
 def lesser(seed: int) -> list[Model]:
-    """The 34 medium and small jobs of `days`."""
+    """The 34 medium and small jobs of make_days.py."""
     models = []
     for name, query in freight_days.lesser(random.Random(seed)).items():
         name, table = name.replace("-", "_"), next(table for table in RAW if f"FROM {table} " in query)

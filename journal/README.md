@@ -182,6 +182,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [ClickHouse and bespoke pipelines](rivals.md): relays give most of the lead over one site; a static pipeline that is tuned to the jobs is about as fast
 - [What the five rules cost](cost-of-the-five-rules.md): nothing that three pairs of runs can tell from noise
 - [The night, small jobs and windows on 32 quiet cores](night-against-571efa79.md): a fifth less CPU than 571efa79 and half the small jobs' wait, but five times plain DuckDB's CPU
+- [The benchmark `warehouse`](warehouse.md): the main job's score; a cold night at c29452b6 takes 114 to 126 s; the links' bound replaces the ideal
 - [The full `days`, and the rivals again](days-and-rivals.md): a recurring night is 1.6 to 2.0 times as fast as at 571efa79, not 2.5; a cold night is about as fast as it was
 - [Figures from earlier commits](earlier-figures.md): every scenario, Spark, the parts turned off one by one, the cliffs, and 1 TB
 - [Past measurements](past-measurements.md): old commits against older ones, and what the fixes since 99beb76 cost
