@@ -20,6 +20,9 @@ Each figure is one run on four cores that other work crowded, so the bytes say m
 | The tables have copies, and staging jobs are divided by their keys | 26 | 34.5 | 14 | 11.2 |
 | Links are probed only for rows that will cross, and groups are fewer | 25 | 6.2 | 16 | 10.1 |
 
+In the last two rows the cluster also copied the last hour while *marts* ran, which took 3 to 4 MB. Played by itself, *marts* sent 7.3 MB, of which the jobs' own files are about 3. The aim was 7.
+A second run of *staging* sent 5.7 MB.
+
 The third row changes nothing for *staging*, so its difference from the second shows the noise. The aim for the cold chain was 70 s, and **it was missed.**
 The largest site needs 38 s to send its 24 MB, and sent 29 MB in 52 s. The aggregate then took 15 to 22 s.
 
@@ -27,6 +30,8 @@ The largest site needs 38 s to send its 24 MB, and sent 29 MB in 52 s. The aggre
 
 A filter's output had one part for each map task, so the largest site's 18 MB crossed one link while five were idle. That part was also [restarted nine times](bugs/M3540.md).
 The key now has a third term, the row's number over 1,024. A hash of the row would not depend on a task's order of rows, but it costs CPU, and scatters neighbours that compress well together.
+
+The simulator predicts the same times for `drift` with and without these two changes: 50.6, 50.4 and 35.3 s on seeds 811 to 813, against 50.6, 50.0 and 35.3.
 
 ## An output as a copy of itself
 
@@ -46,6 +51,9 @@ Dividing a filter's rows by a key sends each an estimated 1.7 times, against onc
 
 With no copy the key is a guess: the first column of the select list with many values. A wrong guess costs the next job nothing that it did not pay before, unless its keys followed the sites.
 The column by which later jobs divide the output would be a better guess, but is not recorded. Slices that stay at their origin would cost less by day, but leave the next job its whole shuffle.
+
+**The gain without a copy has not been measured.** A test shows that such a job reads its slices, and that the next one reads its output in place. In two trials of whole days,
+braid began the slices by itself. The first trial predated the fix that lets small jobs plan with slices. In the second, other work starved the cores, and no slice was ready in time.
 
 A second column of the key breaks ties, so that a hot key can have many groups. A statement that writes many partitions stays at home, or each of its files would have rows of them all.
 

@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/base/piece"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
+	"braid/internal/ledger"
 )
 
 // A chain runs statements that read each other's rows. It keeps a query for each name, by which DuckDB checks them.
@@ -132,4 +134,15 @@ func TestAStagingTableIsMadeAtTheHomesOfItsInput(t *testing.T) {
 	c.run("", "INSERT INTO t "+staged, "scans.parcel")
 	c.model("t", staged)
 	c.query("", "SELECT parcel, sum(kg), max(t.note || s.note) FROM t JOIN staged s USING (parcel, kg) GROUP BY parcel", "t.parcel staged.parcel")
+}
+
+func TestAStagingJobWithoutACopyReadsItsSlices(t *testing.T) {
+	t.Parallel()
+	s := startSliced(t)
+	s.loadDays("scans", 1, 2, 3)
+	const staged = "SELECT parcel, note, kg + 1 AS kg FROM scans WHERE kg > 10"
+	s.await(append(s.begin(staged, 1, piece.AtHome), s.begin(staged, 2, piece.AtHome)...), ledger.Finished)
+	c := &chain{copied: copied{s.Cluster, t}}
+	s.check(c.query("staged", staged, ""), 2)
+	c.query("", "SELECT parcel, sum(kg), max(note) FROM staged GROUP BY parcel", "staged.parcel")
 }

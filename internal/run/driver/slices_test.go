@@ -118,11 +118,13 @@ func ranInJanuary() waves.History {
 }
 
 // begin begins, for each side of a query that has a recipe, a slice of one day with its homes at d and e.
-func (c sliced) begin(sql string, day int) (begun []ledger.Slice) {
+func (c sliced) begin(sql string, day int, forgo ...piece.Saving) (begun []ledger.Slice) {
 	ctx, book := c.Context(), ledger.SlicesOf(c.book)
 	tables, err := c.book.Tables(ctx)
 	c.Must(err)
-	p, err := plan.Make(ctx, c.pool, driver.Query(ledger.Spec{SQL: sql}, tables))
+	query := driver.Query(ledger.Spec{SQL: sql}, tables)
+	query.Forgo = forgo
+	p, err := plan.Make(ctx, c.pool, query)
 	c.Must(err)
 	notes, err := codec.Canonical.Marshal(ranInJanuary())
 	c.Must(err)
