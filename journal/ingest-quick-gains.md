@@ -15,14 +15,14 @@ All figures are single runs of `bench/ingest/run.py`, on four cores of a busy ma
 |---|---|---|---|---|
 | 1. A load passes over other loaders' commands | `live --seconds 90` | A load's median and slowest 1%, s | 14.4; 34.7 | 1.4; 2.8 |
 | | | A job meanwhile, s | 208 | 3.9 |
-| 2. A job passes over recent notices of later commands | | Not measured by itself; see below | | |
+| 2. A job passes over recent notices of later commands | `live --shippers 600 --seconds 70` | The jobs meanwhile, s | 78 | 14; 36; 2 |
 | 3. An outbox is delivered in one write | `dark --shippers 32 --seconds 60` | From the return to the job's end, s | 178 | 26 |
 | 4. A partition has an index of its files | `grow` | The cluster's CPU for the 200th, 1,000th and 3,000th load, ms | 71; 153; 1,310 | 56; 54; 56 |
 | 5. Splits go straight to their holders | `bulk --rows 1500000` | MB that the voter, the lead and the busiest of 12 nodes wrote | 184; 271; 376 | 79; 80; 225 |
 | All five | `live --seconds 90` | A load's median and slowest 1%, and a job, s | 14.4; 34.7; 208 | 1.3; 2.1; 3.7 |
 | | `peak --sites 3 --shippers 96 --seconds 30` | Loads a second | 16 | 46 |
 
-The first was measured alone. The fourth had the first beneath it, and the third had both, which do nothing for a backlog of failures. The fifth had all the others, which move no split.
+The first was measured alone. For the second, two builds without the first ran side by side, one of them with `recentFor` at zero. The fourth had the first beneath it, and the third had both, which do nothing for a backlog of failures. The fifth had all the others, which move no split.
 The fifth changed no time here, since CPU bound both runs: 12.3 and 12.4 s, where the CPU needs 11.6. Its gain is on real machines, and was not measured there.
 
 **A site with 400 shippers still does not recover from an outage.** In `dark --shippers 400 --seconds 90`, on cores that other work crowded, over 360 spools were still unloaded four minutes after the return, and the run was stopped.
@@ -49,7 +49,7 @@ A command's id has a version of the table, so it shows without a clock that the 
 The first plan was to pass over every command that began after the submission. That would have been a wrong answer. A job may wait at the gate for hours, and a site that is cut off meanwhile would hide loads which the job would otherwise have read.
 So a job passes over a notice only if its command began after the job's first pin, has not failed, and has been kept for under 10 s. Such a command might as well have begun 10 s later.
 
-With the first change in place, no notice of the benchmark takes 3 s, so this one has only its tests. Two tries to make notices slow failed. With 3,000 shippers, which four cores cannot serve, the shippers gave up.
+With the first change in place, no notice of the benchmark takes 3 s, so this one shows only without it. Two other tries to make notices slow failed. With 3,000 shippers, which four cores cannot serve, the shippers gave up.
 With sites 1.7 s apart, the ledger never formed.
 
 The mark of a delivery holds its earliest command, and a job reads back through the mark's earlier values. If etcd no longer has them, the job starts again as before.
