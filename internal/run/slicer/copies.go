@@ -150,7 +150,10 @@ func (c *copier) tendCopy(ctx context.Context, w *wantedCopy) (*chore, error) {
 
 // isAstray reports whether a slice lies at another family's homes, has lost one of its own, or lacks a column that may now be copied.
 func (c *copier) isAstray(w *wantedCopy, holder ledger.Series, slice ledger.Slice) bool {
-	isLost := func(site piece.Site) bool { return c.away.length(site, c.now) >= c.policy.DarkSite }
+	// A site that only this lead cannot reach would be chosen again, so a slice is made again once for each absence.
+	isLost := func(site piece.Site) bool {
+		return c.away.length(site, c.now) >= c.policy.DarkSite && slice.Job.Now.Before(c.away[site])
+	}
 	if holder.Family != w.family || slice.Job.Now.Before(holder.Moved) || slices.ContainsFunc(slice.Job.Output.Sites, isLost) {
 		return true
 	} else if holder.Recipe == w.recipe.ID {

@@ -67,6 +67,7 @@ func (c cluster) awaitCopied(sql string, sides int) {
 func TestADeclaredCopyFollowsItsTable(t *testing.T) {
 	c := start(t)
 	c.Do("a", "declare", "scans", "--copy-by", "parcel")
+	c.awaitDoctor("scans will be copied once a site has loaded")
 	c.load(1)
 	c.awaitCopied(window(1, 1), 1)
 

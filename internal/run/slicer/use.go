@@ -139,7 +139,7 @@ func (s scan) joinsWith(other scan) (joins []waves.Join) {
 	return joins
 }
 
-// recordUses is a duty. What it fails to write is lost, and the next night shows it again.
+// recordUses is a duty. What a lead has not written when it stops is lost, and the next night shows it again.
 func (s *Slicer) recordUses(ctx context.Context, _ keep.Policy) (_ time.Duration, err error) {
 	due := s.uses.takeIfDue()
 	if len(due) == 0 {
@@ -158,7 +158,8 @@ func (s *Slicer) recordUses(ctx context.Context, _ keep.Policy) (_ time.Duration
 				return new(use.Through(table.Version, table.unitsBy(use.Clock), now)), nil
 			})
 		}
-		if !errors.Is(failed, core.ErrNotFound) {
+		if failed != nil && !errors.Is(failed, core.ErrNotFound) {
+			s.uses.add(more)
 			err = errors.Join(err, failed)
 		}
 	}

@@ -4,6 +4,7 @@ package survey
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/slicing"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/storage/keep"
 )
@@ -32,6 +34,9 @@ func findKeys(ctx context.Context, l *ledger.Ledger) map[string][]Finding {
 	for _, name := range keys.Tables() {
 		table, err := l.Table(ctx, name)
 		if err != nil || len(table.Columns) == 0 {
+			if declared, is := keys.Declared[tabledb.TableID(name)]; is && (err == nil || errors.Is(err, core.ErrNotFound)) {
+				found[name] = []Finding{{Check: keysCheck, Level: OK, Text: fmt.Sprintf("%s will be copied once a site has loaded or attached a table of that name", declared.Table)}}
+			}
 			continue
 		}
 		found[table.Name] = slices.Concat(impossibleCopies(table, keys), copiesMade(table, series, all))
