@@ -67,7 +67,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	graph := lineage.Trace(q)
 	plan.Lineage = rel.Each(q.Columns, func(c *rel.Column) []Origin { return graph.Of(c) })
 	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, Forgo: b.Forgo, Rate: b.Rate, KeySQL: b.keySQL, Folds: b.folds, TimeZone: b.TimeZone}
-	job.MayFail, job.PartitionBy = typist.MayFailAsCondition, b.PartitionBy
+	job.Typist, job.PartitionBy = typist, b.PartitionBy
 	job.Residency = split.Residency{Lineage: graph, Tables: b.restricted()}
 	made := split.Stages(job)
 	plan.Stages, plan.Warnings, plan.Demands = made.Stages, made.Warnings, made.Demands

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/decide/slicing"
 	"braid/internal/kernel"
 	"braid/internal/lab/tier"
@@ -38,6 +39,9 @@ func TestADayFromAnotherTableSkipsTheOtherDays(t *testing.T) {
 		{"logs WHERE day IN (SELECT day FROM calendar WHERE closed AND number = 2)", 0, true},
 		{"logs WHERE number IN (SELECT number FROM calendar WHERE closed OR number BETWEEN 7 AND 8)", 6, true},
 		{"logs JOIN (SELECT spelled, closed FROM calendar) USING (spelled) WHERE closed", 2, false},
+		{"logs WHERE ts::date = (SELECT max(day) FROM calendar)", 2, true},
+		{"logs JOIN calendar c ON ts::DATE = c.day WHERE closed", 2, false},
+		{"logs JOIN calendar c ON instant::DATE = c.day WHERE closed", 4, false},
 		{"logs, (SELECT max(ts) AS mark FROM model) WHERE ts > mark", 2, false},
 		{"(SELECT day, max(id) AS id FROM logs GROUP BY day) WHERE day > (SELECT max(day) FROM model)", 2, true},
 		{"(SELECT day, max(id) AS id FROM logs GROUP BY day) JOIN calendar USING (day) WHERE closed", 2, true},
@@ -61,6 +65,37 @@ func TestADayFromAnotherTableSkipsTheOtherDays(t *testing.T) {
 	}
 }
 
+// Lines that lie with their order must stay there, and the few that do not must still find it.
+func TestRowsThatLieTogetherStayAtHome(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	w := newWorld(t, 3, shop+`CREATE TABLE lines AS SELECT if(i % 500 = 0, NULL, i // 2) AS id, md5(i::VARCHAR) AS line FROM range(60000) t(i);`)
+	w.spread(t, "orders", "draw(id, 20, 3)", 2)
+	w.spread(t, "lines", "(draw(coalesce(id, rowid), 20, 3) + (draw(rowid, 21, 100) = 0)::INT) % 3", 2)
+	for i, query := range []string{
+		"SELECT item, count(*), max(note || line) FROM orders JOIN lines USING (id) GROUP BY item",
+		"SELECT id, note < line FROM orders JOIN lines USING (id)",
+		"SELECT count(*), count(note), count(line), max(note || line) FROM orders FULL JOIN lines USING (id)",
+		"SELECT count(*) FROM orders o WHERE NOT EXISTS (FROM lines l WHERE l.id = o.id AND line < note)",
+		"SELECT count(*), max(n) FROM orders JOIN (SELECT id, count(*) AS n, max(line) AS line FROM lines GROUP BY id) USING (id) WHERE line > note",
+	} {
+		t.Run(query, func(t *testing.T) {
+			t.Parallel()
+			scale := []int64{100, 1000}[i%2] // the larger is tried on a sample first
+			home, plain := w.newRun(t, 1, scale), w.newRun(t, 1, scale)
+			home.unbounded, plain.unbounded = true, true
+			home.groups, plain.groups, plain.forgo = 40, 40, []piece.Saving{piece.Colocation}
+			home.verify(t, query, false)
+			if last := home.plan.Stages[len(home.plan.Stages)-1]; last.DividedBy == "id" {
+				t.Error("an output that lies by site is said to be divided by its key")
+			}
+			if plain.verify(t, query, false); home.sent*3 > plain.sent {
+				t.Errorf("sent %d KB in %q, and %d KB without the rule", home.sent>>10, home.steps, plain.sent>>10)
+			}
+		})
+	}
+}
+
 // TestStarQueries draws joins of large tables and small ones, whose keys may be NULL, repeated, or at another site than their partners.
 // The other random tables are too alike in size for most of the rules that this is for.
 func TestStarQueries(t *testing.T) {
@@ -72,8 +107,8 @@ func TestStarQueries(t *testing.T) {
 			w, applied := starWorld(t, rand.New(rand.NewPCG(seed, 0))), map[string]int{}
 			for i := range uint64(queriesPerWorld) {
 				g := &generator{Rand: rand.New(rand.NewPCG(seed, i+1))}
-				query, r := g.star(), w.newRun(t, seed<<16+i, one(g, int64(3e3), 1e4, 3e4))
-				if r.forgiving = true; !r.verify(t, query, false) {
+				query, r := g.star(), w.newRun(t, seed<<16+i, one(g, int64(1e3), 3e3, 1e4, 3e4))
+				if r.forgiving, r.unbounded = true, true; !r.verify(t, query, false) {
 					t.Errorf("DuckDB refuses %s", query)
 					continue
 				}
@@ -139,6 +174,9 @@ func (g *generator) star() string {
 	var items []string
 	for _, alias := range aliases {
 		items = append(items, fmt.Sprintf("count(%[1]s.v), sum(%[1]s.v), max(%[1]s.wide)", alias))
+	}
+	if g.IntN(3) == 0 { // which can be aggregated below the joins
+		items = []string{fmt.Sprintf("sum(coalesce(%[1]s.v, 1) / 2), count(%[1]s.wide IS NULL), max(upper(%[1]s.wide))", one(g, aliases...))}
 	}
 	return fmt.Sprintf("SELECT %s, count(*), %s FROM %s WHERE %s GROUP BY ALL",
 		one(g, "1", "a0.id", one(g, aliases...)+".id", one(g, aliases...)+".d"), strings.Join(items, ", "), from, strings.Join(where, " AND "))

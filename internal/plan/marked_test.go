@@ -78,6 +78,7 @@ type inspection struct {
 func (m *markedWorld) inspect(t *testing.T, seed uint64, scale int64) *inspection {
 	in := &inspection{run: m.newRun(t, seed, scale), t: t, marked: m, restricted: map[string]plan.Origin{}}
 	in.regions, in.shelf, in.done = map[string]piece.Regions{}, nil, in.look
+	in.unbounded = seed%4 > 1
 	sites := []piece.Site{"site0", "site1", "site2", "site3"}[1-seed%2:]
 	for i, c := range m.columns {
 		if mark := fmt.Sprint(markOf(i)); in.random.IntN(2) == 0 {

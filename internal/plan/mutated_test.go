@@ -137,6 +137,7 @@ func (f *fuzzer) check(number uint64) {
 	var result outcome
 	m := &mutator{Rand: rand.New(rand.NewPCG(f.seed, number+1)), ask: f.oracle.ask, corpus: corpus()}
 	r := f.world.newRun(f, f.seed<<16+number, pick(m, []int64{1, 1e3, 1e5, 1e6, 1e8}))
+	r.unbounded = number%2 == 1
 	defer func() {
 		if cause := recover(); cause == (oracleLost{}) {
 			f.oracle.stop()

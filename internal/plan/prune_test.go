@@ -56,6 +56,12 @@ func TestPruningNeverSkipsAMatchingRow(t *testing.T) {
 		for range filters * *randomWorlds {
 			conditions = append(conditions, randomFilter(g, 1))
 		}
+		byDate := strings.NewReplacer("ts ", "ts::DATE ", "instant ", "instant::date ")
+		for _, condition := range conditions[:len(conditions)/2] {
+			if cast := byDate.Replace(condition); cast != condition {
+				conditions = append(conditions, cast)
+			}
+		}
 		skipped := 0
 		for _, condition := range conditions {
 			skipped += w.checkPruning(t, zone, condition)

@@ -58,6 +58,8 @@ var ruleTests = map[string]ruleTest{
 	"copied-key-first": {nearMiss: "SELECT item, shelf + 1, max(note) FROM orders GROUP BY item, shelf + 1", copied: "shelf"},
 	"local-key-first":  {nearMiss: "SELECT item, region[:6], max(note) FROM orders GROUP BY item, region[:6]"},
 
+	"colocated-shuffle": {nearMiss: "SELECT count(*) FROM orders JOIN bills USING (id) WHERE note <= receipt || price"},
+
 	"exists-limit": {nearMiss: "SELECT count(*) FROM customers WHERE EXISTS (FROM bills WHERE batch = 3 AND amount = credit)"},
 	"inline-join":  {nearMiss: "SELECT item, sum(price * rate) FROM orders RIGHT JOIN (VALUES (1, 10), (77, 20)) v(item, rate) USING (item) GROUP BY item"},
 	"semi-join-filter-below-aggregation": {nearMiss: `SELECT name, last FROM (FROM customers WHERE credit < 100) c
@@ -121,6 +123,7 @@ func TestRules(t *testing.T) {
 func (w *world) expectRule(t *testing.T, wanted *rule.Rule, sql string, scale int64, copied string, applies bool) *run {
 	t.Helper()
 	r := w.newRun(t, 1, scale)
+	r.unbounded = wanted.Saving == piece.Colocation
 	if copied != "" {
 		r.copied = map[string][]string{"orders": {copied}}
 	}

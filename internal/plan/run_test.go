@@ -29,6 +29,8 @@ type run struct {
 	// scale multiplies every size that the planner is told, so that small tables
 	// get the plans of large ones.
 	scale int64
+	// unbounded hides the least value of each column whose greatest scale hides. Otherwise its ranges seem to follow the sites.
+	unbounded bool
 	// groups is the most groups that a stage is cut into.
 	groups int
 	// forgiving accepts DuckDB's answer without its optimizer too. Random queries
@@ -37,6 +39,7 @@ type run struct {
 	// steady leaves nothing to chance: a split is a batch, and groups are even.
 	steady bool
 	forgo  []piece.Saving
+	rate   int64
 	// asks sends pieces by outlines wherever the plan allows it, and pruned counts those that lost values on the way.
 	asks   bool
 	pruned int
@@ -148,8 +151,11 @@ func (r *run) play(query string, use func(parts []string) error) (err error) {
 	r.dir = must(os.MkdirTemp(r.world.dir, ""))
 	defer os.RemoveAll(r.dir)
 	r.query = plan.Query{SQL: query, Now: now, Tables: scaled(r.tables, r.scale), Observed: map[piece.ID]piece.Observed{}, Forgo: r.forgo, TimeZone: r.zone}
-	r.query.Regions = r.regions
+	r.query.Regions, r.query.Rate = r.regions, r.rate
 	r.tellOfCopies()
+	if r.unbounded && r.scale > 1 {
+		hideLeast(r.query.Tables)
+	}
 	for r.step() {
 	}
 	r.undone = len(r.parts) - len(r.plan.Stages)
@@ -356,6 +362,18 @@ func scaled(tables []plan.Table, scale int64) []plan.Table {
 		}
 	}
 	return tables
+}
+
+func hideLeast(scaled []plan.Table) {
+	for _, table := range scaled {
+		for _, site := range table.Sites {
+			for i := range site.Stats {
+				if site.Stats[i].Max == "" {
+					site.Stats[i].Min = ""
+				}
+			}
+		}
+	}
 }
 
 // show writes a plan out in full, with stages by their numbers.

@@ -16,6 +16,8 @@ import (
 var (
 	scenario  = flag.String("scenario", "", "a scenario folder of Parquet files, whose jobs TestScenario runs")
 	times     = flag.Int64("times", 1, "plan -scenario's jobs as if its tables were so many times as large")
+	rate      = flag.Int64("rate", 0, "plan -scenario's jobs for links of so many bytes a second")
+	forgo     = flag.String("forgo", "", "savings that -scenario's jobs do without, with commas between")
 	showPlans = flag.Bool("plans", false, "log the final plan of each job of -scenario or -tpc")
 )
 
@@ -28,7 +30,10 @@ func TestScenario(t *testing.T) {
 			t.Parallel()
 			query := string(must(os.ReadFile(path)))
 			r := w.newRun(t, 1, *times)
-			r.steady = true
+			r.steady, r.rate = true, *rate
+			for saving := range strings.FieldsFuncSeq(*forgo, func(c rune) bool { return c == ',' }) {
+				r.forgo = append(r.forgo, piece.Saving(saving))
+			}
 			r.verify(t, query, strings.Contains(query, " LIMIT "))
 			r.report(t)
 		})

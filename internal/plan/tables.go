@@ -116,9 +116,10 @@ func (t Table) refine(shape *rel.Shape, c piece.Column, sum piece.Stats) {
 	if sum.Bytes > 0 {
 		shape.Width = float64(sum.Bytes) / max(1, shape.TableRows)
 	}
+	shape.Placement = rel.Placement{}
 	for _, site := range t.Sites {
 		stats, _ := statsOf(site.Stats, c.Name)
-		shape.AtSites += float64(stats.Distinct)
+		shape.AtSites, shape.Placement[site.Site] = shape.AtSites+float64(stats.Distinct), stats.Sketch
 	}
 	distinct := float64(sum.Distinct)
 	if shape.Local = t.isLocal(c.Name); shape.Local {

@@ -17,4 +17,4 @@ The subquery runs first and reports its value, and the job is planned again with
 
 ## The test
 
-`check/bugs/M3590_subquery_reads_every_day.py` counts the batches on a real cluster. `TestADayFromAnotherTableSkipsTheOtherDays` counts the splits for thirteen ways to write such a filter.
+`check/bugs/M3590_subquery_reads_every_day.py` counts the batches on a real cluster. `TestADayFromAnotherTableSkipsTheOtherDays` counts the splits for sixteen ways to write such a filter.

@@ -15,11 +15,12 @@ const (
 	CopiedJoins Saving = "copied-joins" // a shuffle of rows that lie in a copy by the key, in place of a broadcast
 	Bars        Saving = "bars"         // for top-k and HAVING
 	Findings    Saving = "findings"     // a small input's values, in the filters of scans
+	Colocation  Saving = "colocation"   // rows whose key lies at one site stay there
 	AtHome      Saving = "at-home"      // an output that needs no shuffle is written where its rows lie
 )
 
 // Savings lists them all.
-var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, FullSums, TimeFilters, KeyOrder, CopiedJoins, Bars, Findings, AtHome}
+var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, FullSums, TimeFilters, KeyOrder, CopiedJoins, Bars, Findings, AtHome, Colocation}
 
 // Broadcasts are the savings that send some rows to every site.
 var Broadcasts = []Saving{Copies, Sieves, LateColumns, Bars}

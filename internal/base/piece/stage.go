@@ -49,6 +49,8 @@ type Stage struct {
 	Extremes []Extreme `json:",omitempty"`
 	// Ungrouped has other ways to run the Maps that are guessed to have many keys.
 	Ungrouped []Ungrouped `json:",omitempty"`
+	// Colocated says that the key begins with a site, where nearly all of its rows lie and should be reduced. It is not in the ID.
+	Colocated bool `json:",omitempty"`
 	// Summary, if set, selects one text from the view part, which holds a group's final rows. The planner is given those. It is not in the ID.
 	Summary string `json:",omitempty"`
 	// KeyColumns has, for each term of each side that scans, the table's column whose values the term holds unchanged.

@@ -237,6 +237,8 @@ type Share struct {
 	Input           int64   // as it is stored
 	Written         int64   // the output's files so far
 	Output, Widest  int64   // that output as pieces, and the most that one batch gave
+	// Colocated is as in piece.Stage.
+	Colocated bool
 	// Sliced says that the stage reads slices. Unsliced is then the part of Input that is not theirs.
 	Sliced   bool
 	Unsliced int64
@@ -246,7 +248,7 @@ func (st *Stage) Share() Share {
 	return Share{
 		Divided: st.resolved, MakesSlice: st.feed.MakesSlice, Batches: len(st.batches), Mapped: len(st.batches) - st.all.unmapped,
 		Guess: float64(st.feed.Stage.Bytes) / float64(max(len(st.feed.Sites), 1)), Input: st.stored, Written: st.all.written, Output: st.all.bytes, Widest: st.widest,
-		Sliced: len(st.feed.Slices) > 0, Unsliced: st.stored - st.ownBytes,
+		Sliced: len(st.feed.Slices) > 0, Unsliced: st.stored - st.ownBytes, Colocated: st.feed.Stage.Colocated,
 	}
 }
 

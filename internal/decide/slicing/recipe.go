@@ -47,7 +47,7 @@ func RecipeOf(stage *piece.Stage, side int, release string, dated ...string) (_ 
 	made.Sides = []piece.Side{own}
 	// These describe what follows the exchange.
 	made.Reduce, made.Columns, made.Wholes, made.Filter, made.KeyColumns = combining(own), partColumns(own), nil, nil, nil
-	made.Ungrouped, made.Summary, made.DividedBy = ungrouped(stage, side, own, dated), "", ""
+	made.Ungrouped, made.Summary, made.DividedBy, made.Colocated = ungrouped(stage, side, own, dated), "", "", false
 	made.Title, made.Yield, made.Bytes, made.SideBytes = "slice "+own.Scan.Table, 1, SideBytes(stage, side), nil
 	made.ID = NameOf(made, release)
 	return Recipe{ID: made.ID, Table: own.Scan.Table, Needs: needs, Stage: made}, ""

@@ -73,7 +73,7 @@ func TestEveryFieldIsInTheRecipeButThoseThatDecideNoRow(t *testing.T) {
 		}
 	})
 	slices.Sort(leftOut)
-	if want := strings.Fields("Bytes Columns DividedBy Extremes Filter ID KeyColumns Reads.Sites Reads.Tables Reduce SideBytes Sides.Columns.Loose Sides.Scan.Keep Summary Title Ungrouped Wholes Yield"); !slices.Equal(leftOut, want) {
+	if want := strings.Fields("Bytes Colocated Columns DividedBy Extremes Filter ID KeyColumns Reads.Sites Reads.Tables Reduce SideBytes Sides.Columns.Loose Sides.Scan.Keep Summary Title Ungrouped Wholes Yield"); !slices.Equal(leftOut, want) {
 		t.Errorf("the recipe leaves out %v, want %v", leftOut, want)
 	}
 	if later, _ := RecipeOf(stage, 0, "2"); later.ID == first.ID {

@@ -30,6 +30,9 @@ type Shape struct {
 	Min, Max  float64 // equal if unknown
 	Copied    float64 // the share of a scanned column's rows that lie in a copy by it
 	Local     bool    // its ranges follow the sites
+
+	// Placement is nil if it is unknown.
+	Placement Placement
 }
 
 func (c *Column) String() string { return c.Name }

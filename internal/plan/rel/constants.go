@@ -15,6 +15,9 @@ const (
 	keyCorrelation = 10
 	// rarestValue is how many times fewer rows the value in an equality may have than its column's average value.
 	rarestValue = 50
+	// A column's values are taken to lie at one site each if they seem to lie at fewer than mostSitesForAValue, and beside another's
+	// if leastShareAtHome of those that they share do. Both allow for the error of a sketch.
+	mostSitesForAValue, leastShareAtHome = 1.35, 0.7
 	// leastOfRange is the least share of its even portion of the rows that a range of values is taken to hold.
 	leastOfRange = 0.2
 )

@@ -8,6 +8,8 @@ type DynamicFilter struct {
 	Sources []JoinInput
 	// Key is a column of the only source, among whose values Column must be.
 	Key *Column
+	// ByDate says that Column is a timestamp, of which only the date must be.
+	ByDate bool
 	// Cond reads Column and columns of the sources. It holds only if no source has more than one row.
 	Cond *Expr
 	// Distant says that the scan's rows may be exchanged or aggregated before the query itself would drop those that fail.
@@ -31,6 +33,14 @@ func (f DynamicFilter) On(c *Column) DynamicFilter {
 	}
 	f.Column = c
 	return f
+}
+
+// Operand gives what must be among the Key's values, and guesses how many values it has.
+func (f DynamicFilter) Operand() (_ *Expr, distinct float64) {
+	if f.ByDate {
+		return Cast(Ref(f.Column), "DATE"), 1 + (f.Column.Max-f.Column.Min)/(24*60*60)
+	}
+	return Ref(f.Column), max(1, f.Column.Distinct)
 }
 
 // Reads lists the columns of a source that the filter needs the values of.

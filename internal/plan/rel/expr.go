@@ -124,6 +124,17 @@ func Cast(e *Expr, to string) *Expr {
 	return Form(CastOp, "CAST("+Hole+" AS "+to+")", e)
 }
 
+// DateOf gives the timestamp column that e casts to a date, or nil.
+func (e *Expr) DateOf() *Column {
+	if e.Op != CastOp || !strings.EqualFold(e.form, "CAST("+Hole+" AS DATE)") {
+		return nil
+	}
+	if c := e.Args[0].Column; c != nil && IsInstant(c.Type) && c.Type != "DATE" {
+		return c
+	}
+	return nil
+}
+
 // And holds if all the conditions do.
 func And(conds ...*Expr) *Expr {
 	switch len(conds) {

@@ -110,8 +110,8 @@ func sink(n *rel.Node, f rel.DynamicFilter) {
 	case rel.Filter:
 		sink(n.Inputs[0], f)
 	case rel.Project:
-		if slices.Contains(n.Computed(), f.Column) && f.Key != nil && isWidenedInteger(f.Column) {
-			f = f.On(f.Column.Def.Args[0].Column)
+		if def := f.Column.Def; slices.Contains(n.Computed(), f.Column) && f.Key != nil && !f.ByDate && (isWidenedInteger(f.Column) || def.DateOf() != nil) {
+			f.Column, f.ByDate = def.Args[0].Column, def.DateOf() != nil
 		}
 		sink(n.Inputs[0], f)
 	case rel.Group, rel.Window:

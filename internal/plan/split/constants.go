@@ -74,10 +74,27 @@ const (
 	maxPassing = 0.6
 )
 
+// Rows that lie together.
+const (
+	// hashesPerKey lets one key in so many share its hash with another, and so be shuffled needlessly. Twice as many cost each key a bit.
+	hashesPerKey = 32
+	// strayBytes is about what a key that lies at several sites takes in their broadcast.
+	strayBytes = 2
+	// maxTrackedShare of a stage's bytes may go to finding the keys that lie at several sites.
+	maxTrackedShare = 0.5
+	// trackingSeconds of a usual link must be saved by that.
+	trackingSeconds = 0.25
+)
+
 // Dynamic filters.
 const (
 	// maxSummarized values of a column are reported one by one, which admits ninety dates. Of more, only the bounds are.
 	maxSummarized = 100
+	// maxSourceBytes is the largest input that a scan waits for. Of tinySourceBytes, a stage or a broadcast that the join
+	// itself has no use for costs too little to weigh.
+	maxSourceBytes, tinySourceBytes = 1 << 20, 32 << 10
+	// maxLookupBytes of a source may be broadcast only to filter a scan. It goes with all its columns (journal/dynamic-filters.md).
+	maxLookupBytes = 128 << 10
 	// maxLiteralBytes keeps a summary, which every site is sent, to a few kilobytes for each column.
 	maxLiteralBytes = 64
 )
@@ -86,7 +103,7 @@ const (
 const (
 	// maxAggregatedShare of an input's bytes may be left for aggregating it before a join to pay.
 	maxAggregatedShare = 0.7
-	// trialShare is the share of keys on which late materialization tries a join, as one in so many.
+	// trialShare is the share of keys on which late materialization or a colocated shuffle is tried first, as one in so many.
 	trialShare = 256
 	// wideShare is the least share of an input's bytes that late materialization must hold back, as one in so many.
 	wideShare = 3

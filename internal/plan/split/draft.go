@@ -22,6 +22,7 @@ type draft struct {
 	warning string
 	filter  *piece.Filter // if its output is one
 	ordered bool          // its groups must follow an ORDER BY
+	joins   bool          // see joining
 }
 
 // A term is one column of a draft's key.
@@ -44,11 +45,14 @@ type side struct {
 type combiner struct {
 	sql   string
 	folds []piece.Fold
+	// These are set if it merges states by keys. Any other combiner passes all columns on.
+	keys   []*rel.Column
+	states []rel.State
 }
 
 // mergingBy combines rows of keys and then states.
 func mergingBy(keys []*rel.Column, states []rel.State) combiner {
-	c := combiner{sql: "SELECT " + merging(keys, states) + " FROM input" + groupBy(keys, nil)}
+	c := combiner{sql: "SELECT " + merging(keys, states) + " FROM input" + groupBy(keys, nil), keys: keys, states: states}
 	if rel.All(states, func(s rel.State) bool { return s.Fold != "" }) {
 		c.folds = append(slices.Repeat([]piece.Fold{piece.GroupBy}, len(keys)), rel.Each(states, func(s rel.State) piece.Fold { return s.Fold })...)
 	}
@@ -269,6 +273,9 @@ func (s *splitter) settled(f flow) flow {
 }
 
 func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
+	if id, ok := (colocation{splitter: s}).closeAtHome(f, columns); ok {
+		return id
+	}
 	d, b := f.draft, f.branches[0]
 	c := closed{sides: d.sides, output: f.likelyBytes(), warning: d.warning}
 	c.Stage = piece.Stage{Reduce: sqltext.Query(b.rows), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, Filter: d.filter, TimeZone: s.TimeZone}

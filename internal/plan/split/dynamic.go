@@ -45,6 +45,7 @@ var subqueryFolding = &rule.Rule{
 type consulted struct {
 	stage piece.ID
 	whole branch
+	bytes float64
 	// done says that the stage has finished, so that the finding is all that it will tell.
 	done bool
 	finding
@@ -105,16 +106,17 @@ func (s *narrower) gatherSource(in rel.JoinInput) *consulted {
 	copied := s.collect(&f, source(f), keys(j.Pairs, in.Input), j.ignoresDuplicates(in.Input))
 	id := copied.whole.wholes[0]
 	seen := s.Observed[id]
-	if (len(seen.Sides) > 0 || seen.Reduced) && copied.bytes > slack*smallBytes {
+	if (len(seen.Sides) > 0 || seen.Reduced) && copied.bytes > maxSourceBytes {
 		return nil
 	}
-	return &consulted{id, copied.whole, seen.Reduced, findingOf(seen, findStage(s.closed, id).Columns, n.Out)}
+	return &consulted{id, copied.whole, copied.bytes, seen.Reduced, findingOf(seen, findStage(s.closed, id).Columns, n.Out)}
 }
 
-// isGathered reports whether one of a join's inputs has been gathered as a source, and so can be broadcast to the other's maps without another stage.
+// isGathered reports whether one of a join's inputs is a tiny source, which has been gathered, and so can be broadcast to the other's maps without another stage.
 func (s *narrower) isGathered(j join) bool {
 	return slices.ContainsFunc([]int{0, 1}, func(i int) bool {
-		return s.consulted[j.Inputs[i]] != nil && j.canBroadcast(i) && j.in[1-i].draft == nil && s.allows(broadcastJoin)
+		source := s.consulted[j.Inputs[i]]
+		return source != nil && source.bytes <= tinySourceBytes && j.canBroadcast(i) && j.in[1-i].draft == nil && s.allows(broadcastJoin)
 	})
 }
 
@@ -126,7 +128,8 @@ func (s *narrower) worthWaiting(scan *rel.Node, f rel.DynamicFilter) bool {
 	}
 	isSmall := func(in rel.JoinInput) bool {
 		guess := flow{columns: in.Node().Out, size: in.Node().Size}
-		return guess.likelyBytes() <= smallBytes && !s.of(guess.columns...).Restricts() // the driver may be at any site
+		small := guess.bytes() <= maxSourceBytes && (join{Node: in.Join}.canBroadcast(in.Input) || guess.likelyBytes() <= tinySourceBytes)
+		return small && !s.of(guess.columns...).Restricts() // the driver may be at any site
 	}
 	if scan.Size.Rows*rel.Width(scan.Out) <= smallBytes || !rel.All(f.Sources, isSmall) {
 		return false
@@ -134,8 +137,9 @@ func (s *narrower) worthWaiting(scan *rel.Node, f rel.DynamicFilter) bool {
 	if f.Key == nil {
 		return rel.All(f.Sources, func(in rel.JoinInput) bool { return in.Join.Kind == rel.Scalar || in.Node().Size.Low <= 1 })
 	}
+	_, distinct := f.Operand()
 	// A calendar has far more days than the table, so it may pick few of the table's although it keeps many.
-	return rel.Groups(f.Sources[0].Node().Size, []*rel.Column{f.Key}).Low < maxPassing*max(f.Column.Distinct, f.Key.Distinct)
+	return rel.Groups(f.Sources[0].Node().Size, []*rel.Column{f.Key}).Low < maxPassing*max(distinct, f.Key.Distinct)
 }
 
 // A narrowing is what a scan's dynamic filters come to in this plan.
@@ -163,7 +167,7 @@ func (s *narrower) narrow(scan *rel.Node) narrowing {
 		} else if f.Key != nil {
 			s.narrowByKeys(&w, f, found[0])
 		} else if cond, ok := s.withConstants(f.Cond, f.Sources); ok {
-			if w.keep = append(w.keep, cond); f.Distant && s.MayFail(cond) {
+			if w.keep = append(w.keep, cond); f.Distant && s.Typist.MayFailAsCondition(cond) {
 				w.conds = append(w.conds, rel.Early(cond))
 			} else if f.Distant {
 				w.conds = append(w.conds, cond)
@@ -180,14 +184,15 @@ func (s *narrower) narrow(scan *rel.Node) narrowing {
 }
 
 func (s *narrower) narrowByKeys(w *narrowing, f rel.DynamicFilter, source *consulted) {
-	conds, exact := source.among(f.Column, f.Key)
+	operand, distinct := f.Operand()
+	conds, exact := source.among(operand, f.Key)
 	if w.keep = append(w.keep, conds...); !f.Distant {
 		return
 	}
 	w.conds = append(w.conds, conds...)
-	passes := min(1, rel.Groups(rel.Exactly(float64(s.Observed[source.stage].Rows)), []*rel.Column{f.Key}).Rows/max(1, f.Column.Distinct))
-	if !exact && passes < maxPassing && s.allows(semiJoinFilter) {
-		w.lookups = append(w.lookups, rel.SQL("(? IN (SELECT "+f.Key.Name+" FROM ?))", rel.Ref(f.Column), rel.Form("", source.whole.rows)))
+	passes := min(1, rel.Groups(rel.Exactly(float64(s.Observed[source.stage].Rows)), []*rel.Column{f.Key}).Rows/distinct)
+	if !exact && passes < maxPassing && s.Observed[source.stage].Bytes <= maxLookupBytes && s.allows(semiJoinFilter) {
+		w.lookups = append(w.lookups, rel.SQL("(? IN (SELECT "+f.Key.Name+" FROM ?))", operand, rel.Form("", source.whole.rows)))
 		w.wholes, exact = rel.Merge(w.wholes, source.whole.wholes), true
 	}
 	if exact {
@@ -232,7 +237,7 @@ func (s *narrower) folded(top *rel.Node) (*rel.Node, bool) {
 		if !ok {
 			return nil, false
 		}
-		if conds[i] = known; known != cond && (known.Op == rel.EarlyOp || known.IsLate()) && !s.MayFail(known.Args[0]) {
+		if conds[i] = known; known != cond && (known.Op == rel.EarlyOp || known.IsLate()) && !s.Typist.MayFailAsCondition(known.Args[0]) {
 			conds[i] = known.Args[0]
 		}
 	}
@@ -261,6 +266,6 @@ func (s *narrower) foldedJoin(n *rel.Node) (conds []*rel.Expr, ok bool) {
 	case n.Kind == rel.Scalar:
 		return nil, source.rows <= 1
 	default:
-		return source.among(n.Pairs[0].Left, n.Pairs[0].Right)
+		return source.among(rel.Ref(n.Pairs[0].Left), n.Pairs[0].Right)
 	}
 }

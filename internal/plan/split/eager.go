@@ -19,25 +19,76 @@ var eagerAggregation = &rule.Rule{
 	Saving: piece.EarlySums,
 }
 
+// An aggregation is a Group that reads a join, perhaps through a select list that computes its aggregates' operands.
+type aggregation struct {
+	*rel.Node
+	project *rel.Node
+}
+
+// aggregating finds the join that a node aggregates. The operands may be computed below the join only if they cannot fail on the rows that it drops.
+func aggregating(n, input *rel.Node, typist *rel.Typist) (above *aggregation, join *rel.Node) {
+	switch {
+	case n.Op != rel.Group:
+	case input.Op == rel.Join:
+		return &aggregation{Node: n}, input
+	case input.Op == rel.Project && input.Inputs[0].Op == rel.Join:
+		own := slices.Concat(n.Keys, stateColumns(statesOf(n.Aggregates))) // rows that were summed first have their states computed there
+		isOperand := func(c *rel.Column) bool {
+			return !slices.Contains(own, c) && !c.IsPosition() && !c.Def.Expands() && !typist.MayFail(c.Def)
+		}
+		if rel.All(input.Computed(), isOperand) {
+			return &aggregation{n, input}, input.Inputs[0]
+		}
+	}
+	return nil, nil
+}
+
+func (a *aggregation) computed() []*rel.Column {
+	if a.project == nil {
+		return nil
+	}
+	return a.project.Computed()
+}
+
+// rowsOf gives the Group's input, or else its keys and states.
+func (a *aggregation) rowsOf(s *splitter, join *rel.Node) flow {
+	f, ok := s.dynamic.rowsOf(join)
+	if !ok {
+		f = s.join(join, a)
+	}
+	if a.project == nil || f.holds(statesOf(a.Aggregates)) {
+		return f
+	}
+	return s.project(a.project, f)
+}
+
 // aggregateEagerly aggregates one input, if that makes its rows much fewer. The join then passes on states.
-func (s *splitter) aggregateEagerly(j *join) {
+func (s *splitter) aggregateEagerly(j *join) bool {
 	if !s.allows(eagerAggregation) || j.above == nil || !rel.All(j.above.Aggregates, func(a *rel.Aggregate) bool { return len(a.States) > 0 && !a.Distinct }) {
-		return
+		return false
 	}
 	_, kept := s.align(*j)
 	states := statesOf(j.above.Aggregates)
 	for x, f := range j.in {
-		if kept[x] || !j.canSum(x) || !j.treatsAlike(x) || !rel.All(states, func(s rel.State) bool { return s.Def.Within(f.columns) }) {
+		computed := j.above.computed()
+		operands := slices.Concat(f.columns, computed)
+		if kept[x] || !j.canSum(x) || !j.treatsAlike(x) || !rel.And(rel.Defs(computed)...).Within(f.columns) ||
+			!rel.All(states, func(s rel.State) bool { return s.Def.Within(operands) }) {
 			continue
 		}
+		rows := f
+		if len(computed) > 0 {
+			rows = f.query(operands, computing(operands, computed), "")
+		}
 		by := keyFirst(rel.Among(f.columns, slices.Concat(rel.Uses(j.Conds...), j.above.Keys)), keys(j.Pairs, x))
-		if summed, combine := s.aggregatePartially(f, by, states); summed.bytes() < maxAggregatedShare*f.bytes() {
+		if summed, combine := s.aggregatePartially(rows, by, states); summed.bytes() < maxAggregatedShare*f.bytes() {
 			*j = j.giving(slices.Concat(j.above.Keys, stateColumns(states)))
 			j.in[x], j.combine[x] = summed, combine
 			j.applied.Add(eagerAggregation)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 var eagerDistinct = &rule.Rule{
@@ -75,8 +126,8 @@ func (j join) canSum(input int) bool {
 	switch {
 	case j.Kind == rel.Inner, input == 0 && j.Kind != rel.Full:
 		return true
-	case j.Kind == rel.Left:
-		return rel.All(j.above.Aggregates, ignoresNulls)
+	case j.Kind == rel.Left: // what is computed from a row of NULLs need not be NULL
+		return j.above.project == nil && rel.All(j.above.Aggregates, ignoresNulls)
 	}
 	return false
 }

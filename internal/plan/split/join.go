@@ -12,9 +12,9 @@ import (
 type join struct {
 	*rel.Node
 	in      [2]flow
-	combine [2]combiner // for an input that has been partially aggregated
-	above   *rel.Node   // the Group that reads the join, if one does
-	shrunk  bool        // see shrink
+	combine [2]combiner  // for an input that has been partially aggregated
+	above   *aggregation // that reads the join, if one does
+	shrunk  bool         // see shrink
 	// cold says that hot keys were taken out. Among the rest others may seem hot, and so on without end.
 	cold bool
 	// applied has the rules that made the inputs what they are. They count if this join is the one that runs.
@@ -111,7 +111,7 @@ var existsLimit = &rule.Rule{
 
 // join gives a Join's rows. For a Group above it, it may give that Group's keys
 // and states instead.
-func (s *splitter) join(n, above *rel.Node) flow {
+func (s *splitter) join(n *rel.Node, above *aggregation) flow {
 	left, right := (&placer{s, s.flow(n.Inputs[0])}).before(n, 0), (&placer{s, s.flow(n.Inputs[1])}).before(n, 1)
 	if n.Kind.Tests() && len(right.columns) == 0 {
 		s.applied.Add(existsLimit)
@@ -173,8 +173,12 @@ func (s *splitter) broadcastOrShuffle(j join) (flow, bool) {
 		copies[i] = s.collect(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.ignoresDuplicates(i))
 	}
 	reduced, cost := s.filterBySemiJoin(j, false)
+	least := cost
+	if summed := j; len(j.Pairs) > 0 && s.aggregateEagerly(&summed) {
+		least = min(cost, s.shuffleCost(summed)+stageBytes)
+	}
 	for _, i := range copiable {
-		if j.Kind == rel.Scalar || s.wholeCost(copies[i]) < cost {
+		if j.Kind == rel.Scalar || s.wholeCost(copies[i]) < least {
 			s.applied.Add(j.applied...)
 			s.applied.Add(broadcastJoin)
 			if f := j.in[1-i]; f.draft == nil && !f.isInline() && !s.mayBroadcast(j.in[i].columns...) {
@@ -319,7 +323,7 @@ func (s *splitter) shuffle(j join) flow {
 		return f
 	}
 	f, rows := merge(in[:]...)
-	f = f.doing(j.step()).reading(j.Out, "("+j.sql(rows[0], rows[1])+")").edit(func(d *draft) {
+	f = f.joining().doing(j.step()).reading(j.Out, "("+j.sql(rows[0], rows[1])+")").edit(func(d *draft) {
 		for i := range d.key {
 			switch j.Kind {
 			case rel.Inner:

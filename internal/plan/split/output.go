@@ -58,7 +58,7 @@ func (s *splitter) output(f flow) piece.ID {
 		names[i], columns[i].Loose = c.Name+" AS "+sqltext.Name(columns[i].Name), c.Loose
 	}
 	id := s.closeAs(f.opened().query(s.Query.Columns, strings.Join(names, ", "), ""), columns)
-	if last := &s.closed[len(s.closed)-1]; !last.Single && !last.Hashed {
+	if last := &s.closed[len(s.closed)-1]; !last.Single && !last.Hashed && !last.Colocated {
 		if i := slices.IndexFunc(s.Query.Columns, f.draft.key[0].leads); i >= 0 {
 			last.DividedBy = columns[i].Name
 		}

@@ -59,13 +59,38 @@ const maxTermLength = 3000
 // isRange reports whether a condition admits one unbroken range of a column.
 func isRange(cond *rel.Expr) bool {
 	// A later TIMESTAMP never has an earlier date. A later instant may, where clocks go back over midnight.
-	bare := cond.Replace(func(e *rel.Expr) *rel.Expr {
-		if e.Op == rel.CastOp && e.Args[0].Column != nil && e.Args[0].Column.Type == "TIMESTAMP" && e.Equal(rel.Cast(e.Args[0], "DATE")) {
-			return e.Args[0]
+	bare, timestamp := withoutDateCast(cond)
+	return bare.Op != rel.InOp && overlaps(bare) != nil && (timestamp == nil || timestamp.Type == "TIMESTAMP")
+}
+
+// withoutDateCast has a condition read a timestamp column in place of its date, and gives that column.
+func withoutDateCast(cond *rel.Expr) (bare *rel.Expr, timestamp *rel.Column) {
+	return cond.Replace(func(e *rel.Expr) *rel.Expr {
+		if c := e.DateOf(); c != nil {
+			timestamp = c
+			return rel.Ref(c)
+		}
+		return nil
+	}), timestamp
+}
+
+// datesOverlap is overlaps for a condition on a column, or on the date of a timestamp column.
+func datesOverlap(cond *rel.Expr) *rel.Expr {
+	bare, c := withoutDateCast(cond)
+	within := overlaps(bare)
+	if within == nil || c == nil {
+		return within
+	}
+	return within.Replace(func(e *rel.Expr) *rel.Expr {
+		for statistic, outwards := range map[string]string{"min": "-", "max": "+"} {
+			if date := rel.Cast(e, "DATE"); e.Equal(bound(statistic, c)) && c.Type == "TIMESTAMP" {
+				return date
+			} else if e.Equal(bound(statistic, c)) { // no clock has gone back by more than a day
+				return rel.Infix(outwards, date, rel.SQL("1"))
+			}
 		}
 		return nil
 	})
-	return bare.Op != rel.InOp && overlaps(bare) != nil
 }
 
 // at tries a condition on a statistic of each of its columns.
@@ -104,12 +129,20 @@ func mayHold(cond *rel.Expr) *rel.Expr {
 	if len(used) == 0 || cond.Raises() || !rel.All(used, func(c *rel.Column) bool { return rel.IsPlain(c.Type) }) {
 		return rel.True
 	}
-	if within := overlaps(cond); within != nil {
-		return rel.SQL("(? AND try(?))", bound("some", used[0]), within)
+	within := datesOverlap(cond)
+	if within != nil {
+		within = rel.SQL("(? AND try(?))", bound("some", used[0]), within)
+	}
+	if _, timestamp := withoutDateCast(cond); within != nil && timestamp == nil {
+		return within
 	}
 	// Any condition can be tried on columns that have one value, as a partition's do.
 	single := rel.Each(used, func(c *rel.Column) *rel.Expr { return bound("single", c) })
-	return rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), at("min", cond))
+	tried := rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), at("min", cond))
+	if within != nil {
+		return rel.And(within, tried)
+	}
+	return tried
 }
 
 // overlaps compares a column's range with the constants that cond compares the

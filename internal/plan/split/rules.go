@@ -15,7 +15,7 @@ var Rules = []*rule.Rule{
 	// Scans.
 	splitPruning, dynamicPruning, dynamicFilter, subqueryFolding,
 	// Any operator that needs rows with equal keys together.
-	shuffleReuse, singleReducer, copiedKeyFirst, localKeyFirst,
+	shuffleReuse, singleReducer, copiedKeyFirst, localKeyFirst, colocatedShuffle,
 	// Joins: see chooseJoin.
 	existsLimit, inlineJoin, semiJoinFilterBelowAggregation, broadcastJoin, semiJoinFilter,
 	eagerAggregation, eagerDistinct, lateMaterialization, partitionedBroadcast, copiedJoin, skewJoin,

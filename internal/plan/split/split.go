@@ -39,8 +39,8 @@ type Job struct {
 	KeySQL func(piece.Side) string
 	// Folds reports whether tasks combine a side by its Folds, which depends on its types.
 	Folds func(piece.Side) bool
-	// MayFail reports whether a condition might fail on some rows.
-	MayFail func(*rel.Expr) bool
+	// Typist knows which expressions may fail.
+	Typist *rel.Typist
 	Residency
 }
 
@@ -133,6 +133,9 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		if columns := s.dynamic.summarized[id]; len(columns) > 0 {
 			stage.Summary = summarySQL(columns)
 		}
+		if stage.Colocated {
+			s.applied.Add(colocatedShuffle)
+		}
 		stages, plan.Stages = append(stages, stage), append(plan.Stages, stage.Stage)
 		if stage.warning != "" {
 			plan.Warnings = append(plan.Warnings, fmt.Sprintf("stage %d sends its rows to one reducer, because of %s", len(stages), stage.warning))
@@ -160,12 +163,10 @@ func (s *splitter) flow(n *rel.Node) flow {
 		return s.join(n, nil)
 	}
 	inputs := rel.Each(n.Inputs, func(input *rel.Node) flow {
-		if n.Op != rel.Group || input.Op != rel.Join {
-			return s.flow(input)
-		} else if f, ok := s.dynamic.rowsOf(input); ok {
-			return f
+		if above, join := aggregating(n, input, s.Typist); above != nil {
+			return above.rowsOf(s, join)
 		}
-		return s.join(input, n)
+		return s.flow(input)
 	})
 	size := n.SizeFrom(rel.Each(inputs, func(f flow) rel.Size { return f.size })...)
 	var f flow

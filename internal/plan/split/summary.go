@@ -83,8 +83,8 @@ func (f finding) constant(c *rel.Column) *rel.Expr {
 // never is the condition of an empty set.
 var never = rel.Constant("false", "false")
 
-// among gives conditions that a column meets if its value is one of the key's. If they are exact, it meets them only then.
-func (f finding) among(c, key *rel.Column) (conds []*rel.Expr, exact bool) {
+// among gives conditions that an operand meets if its value is one of the key's. If they are exact, it meets them only then.
+func (f finding) among(operand *rel.Expr, key *rel.Column) (conds []*rel.Expr, exact bool) {
 	if f.sets[key] == nil {
 		return nil, false
 	}
@@ -99,7 +99,7 @@ func (f finding) among(c, key *rel.Column) (conds []*rel.Expr, exact bool) {
 	exact = true
 	for _, set := range sets {
 		if values := rel.Each(set.Values, literal); set.Bounds || len(listed)+len(values) > maxSummarized {
-			choices = append(choices, rel.And(rel.Infix(">=", rel.Ref(c), values[0]), rel.Infix("<=", rel.Ref(c), values[len(values)-1])))
+			choices = append(choices, rel.And(rel.Infix(">=", operand, values[0]), rel.Infix("<=", operand, values[len(values)-1])))
 			exact = exact && set.Dense
 		} else {
 			listed = append(listed, values...)
@@ -109,9 +109,9 @@ func (f finding) among(c, key *rel.Column) (conds []*rel.Expr, exact bool) {
 	case len(sets) == 0:
 		return []*rel.Expr{never}, true
 	case len(listed) == 1:
-		choices = append(choices, rel.Infix("=", rel.Ref(c), listed[0]))
+		choices = append(choices, rel.Infix("=", operand, listed[0]))
 	case len(listed) > 1:
-		choices = append(choices, rel.In(rel.Ref(c), listed...))
+		choices = append(choices, rel.In(operand, listed...))
 	}
 	return rel.Conjuncts(rel.Or(choices...)), exact
 }

@@ -35,13 +35,18 @@ func offerUngrouped(grouped, f flow, keys []*rel.Column, states []rel.State) {
 
 // whereKey is where for a condition that reads only columns which the rows are grouped by, if they are grouped.
 func (f flow) whereKey(cond *rel.Expr) flow {
-	kept := f.where(cond)
+	return f.onKeys(func(f flow) flow { return f.where(cond) })
+}
+
+// onKeys runs a step that reads only such columns, and so may as well come before the grouping.
+func (f flow) onKeys(step func(flow) flow) flow {
+	done := step(f)
 	for i, b := range f.branches {
 		if u := b.ungrouped; u.rows != "" {
-			kept.branches[i].ungrouped = ungrouped{f.reading(f.columns, u.rows).where(cond).branches[0].rows, u.keys}
+			done.branches[i].ungrouped = ungrouped{step(f.reading(f.columns, u.rows)).branches[0].rows, u.keys}
 		}
 	}
-	return kept
+	return done
 }
 
 func ungroupedMaps(sides []side) (maps []piece.Ungrouped) {

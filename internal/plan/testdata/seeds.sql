@@ -412,3 +412,5 @@ SELECT id FROM t1 WHERE k IN (SELECT max(k) FROM t2 WHERE b UNION ALL SELECT min
 SELECT * FROM (SELECT d, sum(m) AS total FROM t1 GROUP BY d) WHERE d >= (SELECT max(d) FROM t2 WHERE id = 11);
 SELECT a.id, n FROM t1 a JOIN (FROM t2 WHERE id = 12) c ON a.k = c.k LEFT JOIN (SELECT k, count(*) AS n FROM t3 GROUP BY k) g ON g.k = a.k;
 SELECT a.id, r.id FROM t1 a LEFT JOIN t3 r ON r.k = a.k JOIN (SELECT j FROM t2 ORDER BY j LIMIT 2) c ON c.j = a.j WHERE r.s IS NULL OR a.b;
+SELECT a.k, count(*), max(a.s || c.s) FROM t1 a FULL JOIN t2 c ON a.k = c.k AND a.j <= c.j GROUP BY a.k;
+SELECT c.s, sum(a.m - 1), count(a.f + 1), max(a.s || 'x') FROM t1 a JOIN t2 c ON a.j = c.id % 5 GROUP BY c.s;

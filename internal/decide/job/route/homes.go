@@ -134,6 +134,26 @@ func (h *Homing) begin(st *stage) {
 	}
 }
 
+// leastBorn is the share of a group's bytes that a site must have for a colocated stage to reduce it there.
+const leastBorn = 0.9
+
+// birthplace has a bit for the site that has nearly all of a group, if one does. The plan has spent a stage on keeping those
+// rows off the links, so they are not sent to a site with idler cores.
+func (h *Homing) birthplace(st *stage, g *group) uint64 {
+	var all, most int64
+	var at int
+	for site := range h.sites {
+		held := st.sizes.apart(g, st.Own(site))
+		if all += held; held > most {
+			most, at = held, site
+		}
+	}
+	if most == 0 || float64(most) < leastBorn*float64(all) {
+		return 0
+	}
+	return 1 << at
+}
+
 // of returns a group's Reducers, Homes and Known, as package place takes them.
 func (h *Homing) of(st *stage, g *group) (reducers, both uint64, known float64) {
 	switch {
@@ -142,6 +162,8 @@ func (h *Homing) of(st *stage, g *group) (reducers, both uint64, known float64) 
 	case h.config.Family != nil:
 		both = homes.Of(h.family, g.from, h.on(h.network()))
 		return both, both, 0
+	case st.Spec().Colocated:
+		return h.birthplace(st, g), 0, 0
 	case st.keptShare(g) < leastKept:
 		return 0, 0, 0
 	}

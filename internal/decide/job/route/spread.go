@@ -6,6 +6,10 @@ import (
 	"braid/internal/decide/job/rules"
 )
 
+// sentUnsure is the most bytes of a part with a summary that are broadcast before a reader has begun. That reader may only be
+// waiting for the summary, and the next plan would then have no use for the part.
+const sentUnsure = 16 << 10
+
 // wanted says where later stages need a group's part.
 func (r *Router) wanted(st *stage, g *group) (sites rules.SiteSet) {
 	for _, later := range r.stages {
@@ -13,7 +17,7 @@ func (r *Router) wanted(st *stage, g *group) (sites rules.SiteSet) {
 			continue
 		}
 		asSide, whole := rules.Reads(later.Spec(), st.Spec().ID)
-		if whole {
+		if whole && (later.IsFed() || st.Spec().Summary == "" || st.sizes.part(g) <= sentUnsure) {
 			sites = ^rules.SiteSet(0)
 		} else if asSide && later.IsFed() {
 			sites |= 1 << later.MapsAt(g.Group)

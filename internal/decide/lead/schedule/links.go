@@ -206,6 +206,7 @@ func toExchange(st *lead.Stage, sites int) int64 {
 		size = share.Output / int64(share.Mapped) * int64(share.Batches)
 	}
 	switch all, few, laidOut := st.Exchange(); {
+	case share.Colocated: // its rows stay here
 	case share.Sliced: // what it makes of slices stays here, and other sites keep theirs too
 		size = int64(float64(size) * float64(share.Unsliced) / float64(max(share.Input, 1)))
 		if size > probeAbove && !st.IsResting() {
