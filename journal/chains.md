@@ -32,6 +32,7 @@ A filter's output had one part for each map task, so the largest site's 18 MB cr
 The key now has a third term, the row's number over 1,024. A hash of the row would not depend on a task's order of rows, but it costs CPU, and scatters neighbours that compress well together.
 
 The simulator predicts the same times for `drift` with and without these two changes: 50.6, 50.4 and 35.3 s on seeds 811 to 813, against 50.6, 50.0 and 35.3.
+One pair of real runs of `skew --seed 812 --scale 0.1 --speed 0.1`, side by side on crowded cores, took 64.0 s with them and 61.9 without, which cannot show a small difference.
 
 ## An output as a copy of itself
 
@@ -54,6 +55,8 @@ The column by which later jobs divide the output would be a better guess, but is
 
 **The gain without a copy has not been measured.** A test shows that such a job reads its slices, and that the next one reads its output in place. In two trials of whole days,
 braid began the slices by itself. The first trial predated the fix that lets small jobs plan with slices. In the second, other work starved the cores, and no slice was ready in time.
+
+An output that is guessed to have under 64 KiB stays at home. So a wrong guess loses the gain, as in `warehouse`, where `stg_payments` is taken for 31 bytes and has 3 MB. That guess has not been traced.
 
 A second column of the key breaks ties, so that a hot key can have many groups. A statement that writes many partitions stays at home, or each of its files would have rows of them all.
 
