@@ -12,6 +12,7 @@ Each is one run of one seed.
 
 | Seed 23, the third night, 15% new work | MB at night | Of that, jobs' own files | MB by day | MB in all |
 |---|---|---|---|---|
+| Cold, with `--slices off` | 78.4 | 42.3 | 19.3 | 97.7 |
 | Slices, the default | 60.5 | 28.5 | 39.2 | 99.6 |
 | `--copies auto` | 37.5 | 16.0 | 89.6 | 127.0 |
 
