@@ -16,6 +16,28 @@ No sketch can prove that two sets are disjoint, so any exact way sends a few bit
 
 The router then sent whole groups to sites with idler cores, and the leads probed links that the stage would not use. TPC-H 7 sent 5.6 MB that way. `Stage.Colocated` stops both.
 
+## Results
+
+`bench/rivals/tpc.py` at scale 5, one run of each, with the dynamic filters too. All 121 answers are right. Before is c29452b6, from an earlier run on the same generated data.
+Other work crowded the cores, so times say nothing. The links also carry probes, which grow with a stage's time, so the bytes that braid counts are the steadier figure.
+
+| MB | On the links: before | After | Target | Counted: before | After |
+|---|---|---|---|---|---|
+| TPC-H, tuning | 100 | 60 | | 82 | 47 |
+| TPC-H, held back | 122 | 108 | | 83 | 72 |
+| **TPC-H** | 221 | **168** | 30 | 165 | **119** |
+| TPC-DS, tuning | 478 | 324 | | 377 | 157 |
+| TPC-DS, held back | 130 | 111 | | 110 | 85 |
+| **TPC-DS** | 608 | **435** | 170 | 487 | **241** |
+
+Both targets are missed. In counted MB, TPC-DS 80 fell from 96 to 1.1, 64 from 14 to 0.3, 4 from 85 to 30 and 11 from 84 to 35, and TPC-H 5 from 23 to 2.2.
+This rule took part in TPC-H 7, which fell from 10 to 1.7, and TPC-DS 5, which fell from 5.7 to 0.2. It was not measured by itself, and nor was the wider eager aggregation.
+Where it applies it costs CPU: TPC-H 7's tasks took 7.0 s in place of 5.0, and 3's 8.2 in place of 3.9.
+
+Nine TPC-DS queries counted over a tenth and over 0.15 MB more than before: 12, 13, 17, 29, 33, 35, 61, 69 and 81, by 2.5 MB at most.
+That run lacked the router's hold on summarized parts. With it, 12 is as before and 13 is better, 17 is still 7.6 MB for 6.2, and the other six were not run again.
+Runs differ too: TPC-DS 67 was within a tenth of its old 10.2 MB in one, and sent 14.6 in the next.
+
 ## What failed
 
 Every third query was held back. The first version also counted on staying at home when it chose between a broadcast, a Bloom filter and a shuffle, and when it ordered joins.

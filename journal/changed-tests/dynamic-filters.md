@@ -11,5 +11,9 @@ The planner refused the same query before, and no seed was changed.
 Another model, which wrote none of this, read the diffs. `TestMutatedQueries` accepts one refusal more, so it is looser by that case. But the old test was wrong: docs/sql.md lists the refusal, and the new case checks each of its conditions in the query's tree. No answer is excused.
 The recipe's test is as strict, and the marked values are now looked for in summaries too.
 
-With colocated shuffles, that list also has `Stage.Colocated`, which only steers where groups are reduced.
+## Colocated shuffles
+
+The recipe's list also has `Stage.Colocated`, which only steers where groups are reduced.
 Half of the mutated queries and of the marked runs now hide a column's least value where scaling hides its greatest. Otherwise every such column seemed to follow the sites, and the rule never applied. Their checks are the same.
+
+The other model read this too. It found no check loosened, and notes that those runs now plan with other statistics, which is a change of workload.
