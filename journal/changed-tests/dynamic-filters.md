@@ -17,3 +17,9 @@ The recipe's list also has `Stage.Colocated`, which only steers where groups are
 Half of the mutated queries and of the marked runs now hide a column's least value where scaling hides its greatest. Otherwise every such column seemed to follow the sites, and the rule never applied. Their checks are the same.
 
 The other model read this too. It found no check loosened, and notes that those runs now plan with other statistics, which is a change of workload.
+
+## Check of the changes for colocated shuffles
+
+Another model, which wrote none of this, read the diffs. The assertions are as strict: no comparison, refusal or seed changed, and the recipe's test still wants an exact list.
+The workload did change. Half of the mutated and marked runs plan with other statistics, so the earlier plans of those runs are no longer tried.
+One change is not listed above. `TestStarQueries` always hides the least values, and draws one more scale and one more kind of aggregate, so its seeds give other queries. It is newer than c29452b6.
