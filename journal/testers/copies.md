@@ -9,7 +9,7 @@ It ran three sites of one node each on loopback, with tables of 30,000 to 500,00
 
 | Feature | Tried | What `explain` showed |
 |---|---|---|
-| SQL tables as copies | 15 writes, each to a freshly divided table: `UPDATE` and `MERGE` that change the key, `DELETE`, `INSERT`, `INSERT OVERWRITE`, and swapped column lists. Also six writes in a row, and a cast on insert | The written table was a copy only after a small `MERGE`, `INSERT INTO t FROM t` (half of it) and a plain overwrite. The table that it joined was one throughout, except with the cast |
+| SQL tables as copies | 15 writes, each to a freshly divided table: `UPDATE` and `MERGE` that change the key, `DELETE`, `INSERT`, `INSERT OVERWRITE`, and swapped column lists. Also five writes in a row, and a cast on insert | The written table was a copy only after a small `MERGE`, `INSERT INTO t FROM t` (half of it) and a plain overwrite. The table that it joined was one throughout, except with the cast |
 | Replacement under one name | 21 queries for a table and two for an output: outer and ASOF joins, unions, a window, grouping sets, and three sort orders | A copy after a filter, a grouping and an ascending sort. None by the key after an outer join, a union or another order |
 | Slices beside a small table | The small table lost rows, changed values, and gained repeated and NULL keys | The join reused all its slices after each change. A filter by `IN` did in two of three |
 | Dynamic pruning | `> max`, `IN`, `NOT IN`, a right join and `IS NOT DISTINCT FROM`, against repeated values, NULL among values, and only NULL | The rule applied to the first three |
