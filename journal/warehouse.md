@@ -53,6 +53,8 @@ With `--plant`, one changed value among 134,206 rows of `dim_parcels` was report
 `--speed 100` and `--earlier 3`. Neither `--form slow` nor `--earlier 29` has been played.
 
 The first version of copies (f5203ab8, seed 559278) took 101 s and sent 547 MB at night and 886 MB in 24 hours. It made no copy of the largest table, and sent the staging tables whole.
+At 3c3709c8, one run of seed 447920 took 65.5 s, or 1.9 times less than cold. It sent 228 MB at night, 1,194 MB in 24 hours (1.9 times cold's) and 12.6 MB on the slowest link (2.4 times).
+`stg_payments` still sent 37 MB, and the `MERGE` took 27 s and 30 MB. The day before sent 1,348 MB against 474, which the score does not count. Every output was right in both runs.
 
 ## The bound
 
