@@ -39,7 +39,8 @@ type upgrade struct {
 	*labtest.Cluster
 	files string
 	// holds has the scripts' conditions. With "in-place", the users' files are where the earlier release found them,
-	// which is not so for a sample. With "restored", the ledger is from the backup. With "segments", the sample is of format 7 or later.
+	// which is not so for a sample. With "restored", the ledger is from the backup. With "segments", the sample is of format 7 or later,
+	// with "backups" of 9, and with "watermarks" of 12.
 	holds map[string]bool
 }
 
@@ -52,7 +53,7 @@ func startUpgrade(t *testing.T, sample string, beforeStart func(node.Prepared)) 
 	u, s3 := &upgrade{files: t.TempDir(), holds: map[string]bool{}}, s3test.Start(t)
 	var format int
 	_, _ = fmt.Sscanf(filepath.Base(sample+*sampleTo), "format%d", &format) // it stays 0 without a sample
-	u.holds["segments"], u.holds["backups"] = format >= 7, format >= 9
+	u.holds["segments"], u.holds["backups"], u.holds["watermarks"] = format >= 7, format >= 9, format >= 12
 	if *sampleTo != "" { // the ledger keeps a failed load's paths, and a sample must not tell of its maker's folders
 		var err error
 		if u.files, err = os.MkdirTemp("/tmp", "braid-sample-"); err != nil {
