@@ -167,3 +167,18 @@ Ten runs of `TestChaos` played 5,106 seeds each, with `-seeds 1900` and `-first`
 A first start was ended after 30 s, with no result, to put the ten into one process session, where they take less from the other runs.
 
 The small fixes of [M3333](bugs/M3333.md) and [M3334](bugs/M3334.md) came after the commit that this check played.
+
+## The first runs with a record of results
+
+| Commit | Beside | Result |
+|---|---|---|
+| 6d588102 | Eight developers' tests and a run of all reproductions, at a load average of up to 420 | Stopped by hand after 46 minutes, with about three quarters of the packages played. Two had failed, as below |
+| 042847b2 | The same | Only the reproductions: all 604 were as expected |
+| 55ace108 | A few other tests | Only the packages with long tests, without the race detector. `TestNoCallFillsANodesMemory` failed again, and so did the staging test |
+
+- **`TestNoCallFillsANodesMemory`** did not know the new call `CopyBy`, and is made to fail then. [It now lists it](changed-tests/staging-links.md).
+- **`TestAStagingTableIsMadeAtTheHomesOfItsInput`** failed in 4 of 60 runs, whenever a link was measured at twice its rate. [Its links are now slower](changed-tests/staging-links.md).
+- **`TestAStatementOfVeryManyPartitionsIsOneSmallWrite`** reached its fixture's limit of two minutes under the race detector, at a load average of about 280, which the extra run of the reproductions had caused.
+  Without the detector it takes 3.9 s of CPU time, and took 4.0 at c29452b6, so nothing has slowed it. The limit is unchanged, and so this test can fail again on such a machine.
+- `TestBraidChoosesKeysAndJoinsTheirFamilies` once waited in vain for the doctor to propose a copy, before 573d0a5a. Copies were then proposed only on links of under 2.1 MB/s, and the test's links of 2 MB/s measure 1.1 to 3.8. The threshold is now 8 MB/s. That cause is inferred, and was not reproduced.
+- `TestCopiesGiveEachRowOnceAsTheirTableChanges` hung for half an hour of commits, since its third load of one day kept that day open under the new rule for streams. [That load is now another site's](changed-tests/reading-copies.md).

@@ -68,3 +68,5 @@ That needs columns' widths when joins are ordered, and a cost for sorting at hom
 1. For a GROUP BY that has several columns of one small table among its keys, add a stage that counts the repeated values of the narrowest. It reports that count as a summary, as a dynamic filter's source does, so the proof is for the pin.
 2. If there are none, and no NULL, drop the other columns from the keys and from all above, and join the table back after the last LIMIT or before the first step that reads them.
 3. That changes the tree, so every scan below the GROUP BY waits for the proof.
+
+The version that counted on staying at home when it chose plans is in [joining-at-home-costed.patch](joining-at-home-costed.patch).
