@@ -75,7 +75,7 @@ type search struct {
 }
 
 // loadsToCompare is LoadsLike without the site's loads of the offer's partitions that could not change what becomes of a file.
-// It may leave out those in a folder that has moved, which comparison.mayHaveMovedFolder tells of.
+// It may leave out some that matter in rare cases, which comparison.needsEveryLoad tells of.
 func loadsToCompare(t Table, site piece.Site, offer Offer) []Load {
 	if !isIndexed(t) || len(offer.Replace) > 0 || len(offer.Sources)+len(offer.Present) > mostLookups ||
 		slices.ContainsFunc(typicalLoads(t), func(load Load) bool { return load.inheritedBy(site) }) {
@@ -165,10 +165,16 @@ func (s *search) chooses(load *Load, mark uint32) (chosen bool) {
 // compareIn compares an offer with a table.
 func (o Offer) compareIn(ctx context.Context, l *Ledger, t Table, site piece.Site) (*comparison, error) {
 	c, err := l.compareWith(ctx, loadsToCompare(t, site, o), site, o)
-	if err == nil && c.mayHaveMovedFolder() {
+	if err == nil && c.needsEveryLoad() {
 		return l.compareWith(ctx, LoadsLike(t, o), site, o)
 	}
 	return c, err
+}
+
+// needsEveryLoad reports whether the loads that the index chose may be too few. A file that seems to be a rotated
+// log is judged by its folder's last load, which the index finds only for the offer's own folders and partitions.
+func (c *comparison) needsEveryLoad() bool {
+	return c.mayHaveMovedFolder() || len(c.beginnings(c.Sources)) > 0
 }
 
 // mayHaveMovedFolder reports whether files that have left other folders than the offer's may matter (see foldersNow).

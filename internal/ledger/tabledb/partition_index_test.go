@@ -81,7 +81,7 @@ func TestTheIndexGivesTheVerdictThatAllOfAPartitionsFilesGive(t *testing.T) {
 		for step := range 200 {
 			offer := randomOffer(r, values)
 			c := s.compare(loadsToCompare(s.table(), "a", offer), offer)
-			if c.mayHaveMovedFolder() {
+			if c.needsEveryLoad() {
 				c = s.compare(LoadsLike(s.table(), offer), offer)
 			}
 			got, want := verdict(c), verdict(s.compare(LoadsLike(s.table(), offer), offer))
