@@ -175,7 +175,10 @@ The small fixes of [M3333](bugs/M3333.md) and [M3334](bugs/M3334.md) came after 
 | 6d588102 | Eight developers' tests and a run of all reproductions, at a load average of up to 420 | Stopped by hand after 46 minutes, with about three quarters of the packages played. Two had failed, as below |
 | 042847b2 | The same | Only the reproductions: all 604 were as expected |
 | 55ace108 | A few other tests | Only the packages with long tests, without the race detector. `TestNoCallFillsANodesMemory` failed again, and so did the staging test |
+| ed833901 | The end of that run | A quick test failed after two minutes, for a fault of the new index of files |
 
+- **`TestTheIndexGivesTheVerdictThatAllOfAPartitionsFilesGive`** draws a fresh seed, and failed for 3 of 100. The product was at fault: whether a file counts as a rotated log depends on its folder's last load, which the index could leave out.
+  The loader was then asked one question too many, and could have refused a sound file. Such an offer is now compared with every load. The test names the new condition for that, and its seeds and assertions are the same; 1,920 fresh seeds passed.
 - **`TestNoCallFillsANodesMemory`** did not know the new call `CopyBy`, and is made to fail then. [It now lists it](changed-tests/staging-links.md).
 - **`TestAStagingTableIsMadeAtTheHomesOfItsInput`** failed in 4 of 60 runs, whenever a link was measured at twice its rate. [Its links are now slower](changed-tests/staging-links.md).
 - **`TestAStatementOfVeryManyPartitionsIsOneSmallWrite`** reached its fixture's limit of two minutes under the race detector, at a load average of about 280, which the extra run of the reproductions had caused.
