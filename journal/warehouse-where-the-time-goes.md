@@ -151,3 +151,6 @@ Its cores waited 94 s for their host. The last loads and seals took 3.5 s.
 | The second copy | 64 of the tasks' 163 CPU seconds, and 67 MB | Pack inside the reduce |
 | Work ahead goes on during the night | 13 MB in 3,028 tasks | Find out why it does not rest |
 | The bytes of 24 hours | 1,304 MB against 577, which is 2.26 times, for a target of 2 | Copy fewer keys, and stop slices that a copy serves |
+
+[The manual](../docs/performance.md#a-night-that-recurs) has three more seeds at ed833901, in turns and without debug logs. Their days sent 240, 433 and 403 MB that the night did not save.
+The third night took 90 s where the others took 57 and 60, and was not traced. The cores of those six runs waited 24 to 109 s for their host.
