@@ -12,6 +12,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
@@ -24,12 +25,17 @@ import (
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
 
-// Open gives a node its handle on the member, in a cluster of so many sites.
+// Open gives a node its handle on the member, in a cluster of so many sites. Each site's log is on the same member, under a prefix.
 func Open(member *clientv3.Client, self *pki.Identity, files tabledb.Files, sites int) *ledger.Ledger {
-	return ledger.New(one{member}, self, files, func() int { return sites })
+	l := ledger.New(one{member}, self, files, func() int { return sites })
+	log, prefix := clientv3.NewCtxClient(member.Ctx()), "~log/"+string(self.Node().Site())+"/"
+	log.KV, log.Watcher, log.Maintenance = namespace.NewKV(member.KV, prefix), namespace.NewWatcher(member.Watcher, prefix), member.Maintenance
+	l.Log = sitelog.New(kv.Store{Voters: one{log}, Node: self.Node}, &l.TableDB)
+	return l
 }
 
 // Client starts an etcd member that opens no socket. It ends with the test.

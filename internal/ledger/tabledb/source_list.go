@@ -92,7 +92,9 @@ func (l *Ledger) readSources(ctx context.Context, load Load) (sources []Source, 
 }
 
 func DecodeSources(ctx context.Context, l *Ledger, load Load, into any) (err error) {
-	if file, isFile := load.Sources.File(); !isFile {
+	if len(load.Listing) > 0 && FileOf(load.Listing).Hash == load.Sources.Hash {
+		err = kv.Decode(load.Listing, into)
+	} else if file, isFile := load.Sources.File(); !isFile {
 		err = l.ReadBlob(ctx, load.ID, core.Blob(load.Sources), into)
 	} else if value, failed := l.Files.GetAnywhere(ctx, file, load.Site); failed != nil {
 		err = unreadSources{failed, load.ID}

@@ -144,6 +144,12 @@ type Load struct {
 	Listed bool `cbor:"31,keyasint,omitempty"`
 	// Pending is set until it is committed.
 	Pending *Pending `cbor:"Pending,omitempty"`
+	// Positions are zero unless its site's log has confirmed it.
+	Positions Positions `cbor:"400,keyasint,omitzero"`
+	// Judged and Listing are set only in a site's log. They are the version of the table that its commit was checked
+	// against, and the bytes of Sources if those are no file.
+	Judged  int64  `cbor:"401,keyasint,omitempty"`
+	Listing []byte `cbor:"402,keyasint,omitempty"`
 
 	_ struct{} `retired:"Arguments,Asked,ByContent,ByName,ByPath,Count,DelayedUntil,Disks,Folders,Landmarks,Likeness,Places,Roots,Searched,Signs,Supersedes"`
 
@@ -353,6 +359,8 @@ type Head struct {
 	Withdrawn []string        `cbor:"257,keyasint,omitempty"`
 	// Through is as in Table.
 	Through map[piece.Site]time.Time `cbor:"301,keyasint,omitempty"`
+	// Log is set only in a site's log.
+	Log LogHead `cbor:"400,keyasint,omitzero"`
 
 	_ struct{} `retired:"Borrowed,Delayed,Setbacks"`
 }

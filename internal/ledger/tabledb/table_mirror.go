@@ -52,12 +52,15 @@ type tableMirror struct {
 	index     *indexBuilder
 }
 
-func newTableMirror(id string) *tableMirror {
+func newTableMirror(id string, isLog bool) *tableMirror {
 	m := &tableMirror{latch: core.NewLatch(), seals: core.NewMirror(SealPrefix+id+"/", DecodeSeal), unplaced: map[string]bool{}, disturbed: true}
 	previous := map[piece.Node]Load{}
 	m.loads = core.NewMirror(LoadPrefix+id+"/", func(stored *mvccpb.KeyValue) (*Load, error) {
 		load, err := DecodeLoad(stored)
 		if err == nil && load.Since != 0 {
+			if isLog {
+				load.Positions = Positions{piece.Position(load.Since), piece.Position(load.Since)}
+			}
 			load.shareMemory(previous[load.Loader])
 			previous[load.Loader] = load
 		}

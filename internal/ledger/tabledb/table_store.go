@@ -19,7 +19,7 @@ func (l *Ledger) MirrorOf(id string) *tableMirror {
 	if m, ok := l.tables.Get(id); ok {
 		return m
 	}
-	m := newTableMirror(id)
+	m := newTableMirror(id, l.isLog)
 	if earlier, ok, _ := l.tables.PeekOrAdd(id, m); ok {
 		return earlier
 	}

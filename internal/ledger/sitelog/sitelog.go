@@ -1,0 +1,48 @@
+// Package sitelog is a node's handle on its site's log, which confirms the site's loads without a word to another site.
+//
+// The log has each table's commands, open loads and debts, and the confirmed loads that the ledger may not have yet.
+// Package tabledb judges and records those. This package publishes them, and tells jobs of them.
+package sitelog
+
+import (
+	"context"
+	"path"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
+)
+
+// A Log is safe for all of a node's goroutines, and keeps its mirrors for them.
+type Log struct {
+	*tabledb.Intake
+}
+
+// New makes a node's handle on the log in a store.
+func New(store kv.Store, ledger *tabledb.Ledger) *Log {
+	return &Log{Intake: tabledb.NewIntake(store, ledger)}
+}
+
+// Changes gives, by table id, the position of the last write about each table, and the position of the read.
+func (l *Log) Changes(ctx context.Context) (changed map[string]piece.Position, at piece.Position, err error) {
+	at, err = kv.View(ctx, l.Log.Store, func(t *kv.Txn) (piece.Position, error) {
+		versions, err := t.Keys(tabledb.VersionPrefix)
+		if err != nil {
+			return 0, err
+		}
+		changed = map[string]piece.Position{}
+		for _, stored := range versions.Kvs {
+			changed[path.Base(string(stored.Key))] = piece.Position(stored.ModRevision)
+		}
+		return piece.Position(t.Revision), nil
+	})
+	return changed, at, err
+}
+
+// Follow tells of each write about a table after a position, or about any table if the id is empty.
+// It returns when the callback is done, when the context ends, or when the watch breaks. Read again then.
+func (l *Log) Follow(ctx context.Context, tableID string, after piece.Position, each func(tableID string) (done bool)) {
+	l.Log.Store.Watch(ctx, tabledb.VersionPrefix+tableID, int64(after), func(e *clientv3.Event) bool { return each(path.Base(string(e.Kv.Key))) })
+}

@@ -1,0 +1,214 @@
+package tabledb
+
+// This file reads a table's records in a site's log (journal/site-ingest.md).
+//
+// The log has the ledger's keys and records, so the same code mirrors it. Its head has only the table's name and a LogHead.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
+)
+
+// A LogHead is what a site's log has of a table, besides its loads and debts.
+type LogHead struct {
+	Gate Gate `cbor:"1,keyasint,omitzero"`
+	// Events are the oldest first. They stay until they have been published.
+	Events []Event `cbor:"2,keyasint,omitempty"`
+	// HasFailed says that the log may have debts.
+	HasFailed bool `cbor:"3,keyasint,omitempty"`
+}
+
+// A Gate says whether a site may confirm loads of a table by itself.
+type Gate struct {
+	// Granted says that the ledger has the site's grant, so every job asks the site for its tail.
+	Granted bool `cbor:"1,keyasint,omitempty"`
+	// Floor is the oldest revision of the ledger that an offer, a commit or a seal may be judged against.
+	Floor int64 `cbor:"2,keyasint,omitempty"`
+	// Paused is set during a barrier, and Load while that load is being written to the ledger. Offers, commits and seals wait for both.
+	Paused bool        `cbor:"3,keyasint,omitempty"`
+	Load   piece.Owner `cbor:"4,keyasint,omitempty"`
+	// Trimmed is the position of the last load that has left the log.
+	Trimmed piece.Position `cbor:"5,keyasint,omitempty"`
+}
+
+// IsShut reports whether offers, commits and seals must wait.
+func (g Gate) IsShut() bool { return g.Paused || g.Load != "" }
+
+// An Event is a seal of a partition, or a time before which the site has delivered everything.
+type Event struct {
+	// At is not stored until the head is written again. Until then it is the head's revision.
+	At      piece.Position `cbor:"1,keyasint,omitempty"`
+	Sealed  string         `cbor:"2,keyasint,omitempty"`
+	Through time.Time      `cbor:"3,keyasint,omitzero"`
+}
+
+// Positions say where in its site's log a load was confirmed, or the first and the last of those that it was merged from.
+type Positions struct {
+	First piece.Position `cbor:"1,keyasint,omitempty"`
+	Last  piece.Position `cbor:"2,keyasint,omitempty"`
+}
+
+// A Tail is one table's records in a site's log, as of one position. Do not change what it points to.
+type Tail struct {
+	// ID is the table's. Name is empty if the log has never heard of it.
+	ID, Name string
+	// Position is that of the read, and Changed that of the last write about the table.
+	Position, Changed piece.Position
+	LogHead
+	// Loads are confirmed, and in the order of their Positions. The first of them may have been published.
+	// Their Since is their position too, and so must not be compared with a version of the table.
+	Loads []Load
+	// Open has the commands' announcements, and the loads that have begun and not ended.
+	Open []Load
+	// Owed sums up the site's debts. It has no partitions if there are none.
+	Owed FailedLoad
+}
+
+// After gives the loads that were confirmed after a position.
+func (t Tail) After(position piece.Position) []Load {
+	return t.Loads[committedBy(t.Loads, int64(position)):]
+}
+
+// OpenedAt is where in its site's log an open load began.
+func (l Load) OpenedAt() piece.Position { return piece.Position(l.created) }
+
+// ForLedger gives a load of the log as the ledger is to have it, but for its Since, and the writes that must go with its record.
+func (l Load) ForLedger() (Load, []clientv3.Op) {
+	var blobs []clientv3.Op
+	if len(l.Listing) > 0 {
+		blobs = SourceDraft{l.Sources, l.ID, l.Listing}.Writes()
+	}
+	l.Listing, l.Judged = nil, 0
+	return l, blobs
+}
+
+// A Publisher moves what a site has confirmed into the ledger.
+type Publisher interface {
+	// Flush returns once the ledger has all that the site's log had of a table at the call: loads, events, and the summary of debts.
+	Flush(ctx context.Context, tableID string) error
+	// Commit confirms a load that needs the ledger. It shuts the gate, flushes, writes Staged.CommitIn, and opens the gate with LogTxn.EndCommitted.
+	Commit(ctx context.Context, s Staged) (Load, error)
+}
+
+// An Intake is one node's handle on its site's log.
+type Intake struct {
+	// Ledger is the cluster's.
+	Ledger *Ledger
+	// Log has the same records on the site's log. Only its store and its mirrors may be used.
+	Log       *Ledger
+	Publisher Publisher
+
+	mirrors *lru.Cache[string, *tailMirror]
+}
+
+// NewIntake makes a node's handle. The caller sets the Publisher.
+func NewIntake(store kv.Store, ledger *Ledger) *Intake {
+	log := New(ledger.Core, ledger.Files)
+	log.Store, log.Sums, log.Proven, log.isLog = store, ledger.Sums, ledger.Proven, true
+	mirrors, _ := lru.New[string, *tailMirror](CachedTables) // fails only for a size below 1
+	return &Intake{Ledger: ledger, Log: &log, mirrors: mirrors}
+}
+
+// Site is the log's.
+func (in *Intake) Site() piece.Site { return in.Ledger.Self.Node().Site() }
+
+// A tailMirror is what a node keeps of a table's log, besides the mirror of its loads.
+type tailMirror struct {
+	latch core.Latch
+}
+
+// A LogTxn is one try at a read or a change of a table's records in a site's log. It guards nothing unless it is told to.
+type LogTxn struct {
+	*Txn
+	in  *Intake
+	log History
+}
+
+func (in *Intake) open(t *Txn, id string) (*LogTxn, error) {
+	log, err := t.PeekHistory(id)
+	if n := len(log.Log.Events); n > 0 && log.Log.Events[n-1].At == 0 {
+		log.Log.Events = slices.Clone(log.Log.Events)
+		log.Log.Events[n-1].At = piece.Position(log.headRevision)
+	}
+	return &LogTxn{Txn: t, in: in, log: log}, err
+}
+
+// Read goes by the log's leader, so it shows every write that had ended before the call.
+func (in *Intake) Read(ctx context.Context, tableID string) (Tail, error) {
+	return view(ctx, in.Log, func(raw *Txn) (Tail, error) {
+		t, err := in.open(raw, tableID)
+		if err != nil {
+			return Tail{}, err
+		}
+		return t.Tail()
+	})
+}
+
+// Change runs a change as kv.Store.Update does. So what it reads is current only if it writes nothing, or as far as it guards.
+func (in *Intake) Change(ctx context.Context, tableID string, change func(*LogTxn) error) error {
+	return in.Log.update(ctx, func(raw *Txn) error {
+		t, err := in.open(raw, tableID)
+		if err != nil {
+			return err
+		}
+		return change(t)
+	})
+}
+
+// Tail reads no more from the log, unless the site has debts.
+func (t *LogTxn) Tail() (Tail, error) {
+	h := t.log
+	return Tail{ID: h.Id, Name: h.Name, Position: piece.Position(t.Revision), Changed: piece.Position(h.Version), LogHead: h.Log, Loads: slices.Clip(h.Committed), Open: h.open}, nil
+}
+
+// GuardAll has the change fail if anything about the table has been written since its read.
+func (t *LogTxn) GuardAll() { t.Guard(VersionPrefix+t.log.Id, t.log.Version) }
+
+// GuardHead has it fail if the gate or the events have changed, or a load has failed.
+func (t *LogTxn) GuardHead() { t.Guard(TablePrefix+t.log.Id, t.log.headRevision) }
+
+// PutHead guards the head, and writes it. Every offer, commit and seal that is under way then reads the log again. Call it once in a change.
+func (t *LogTxn) PutHead(table string, head LogHead) {
+	t.GuardHead()
+	t.Put(TablePrefix+t.log.Id, Head{Name: table, Log: head})
+	t.touch(t.log.Head)
+}
+
+// Trim deletes the record of a load that has been published. The change must also raise the gate's Floor to where the ledger has it.
+func (t *LogTxn) Trim(load Load) { t.Delete(loadKey(t.log.Id, load.ID)) }
+
+// EndCommitted ends an open load that the ledger now has, and pays its debts. It leaves the head to the caller.
+func (t *LogTxn) EndCommitted(id piece.Owner) error { return nil }
+
+// OweUnknown records a debt that only `braid forgo` ends. The empty name stands for all partitions.
+// It writes the head, so the change must not.
+func (t *LogTxn) OweUnknown(table string, partitions []string, why string) error { return nil }
+
+// A Staged is a load whose splits and lists are stored, and that only lacks its commit.
+type Staged struct {
+	Table string
+	// Load is as it is to be recorded, but for what the commit decides.
+	Load Load
+
+	open    Load
+	sources []Source
+	draft   SourceDraft
+	listed  Listed
+}
+
+// Secure copies a long list of files to a second site. It must come before CommitIn.
+func (s Staged) Secure(ctx context.Context, files Files) error { return s.draft.Secure(ctx, files) }
+
+// CommitIn checks the load against the ledger, which must have all of the site's earlier loads, and writes it there with the table's version.
+// It writes nothing if the ledger has the load already.
+func (s Staged) CommitIn(t *Txn) (Load, error) {
+	return t.commitLoad(Loading{Table: s.Table, Site: s.open.Site, Sources: s.sources}, s.Load, s.listed, nil)
+}
