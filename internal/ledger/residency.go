@@ -29,7 +29,7 @@ func (r Residency) Restrict(ctx context.Context, table string, asked tabledb.Rul
 	if len(asked.Sites) < 2 {
 		return rule, fmt.Errorf("%w: a region needs at least two sites, since every output is kept at two", core.ErrInvalid)
 	}
-	if err := r.recordLineages(apartFromCall(ctx)); err != nil {
+	if err := r.recordLineages(core.ApartFromCall(ctx)); err != nil {
 		return rule, err
 	}
 	name := strings.ToLower(table)
@@ -39,7 +39,7 @@ func (r Residency) Restrict(ctx context.Context, table string, asked tabledb.Rul
 			return err
 		}
 		rules, err := tabledb.ReadRules(t.TableTxn)
-		if err != nil {
+		if err := cmp.Or(err, h.NeedPause()); err != nil { // a load that is yet to be published may have a restricted value in its partition's name
 			return err
 		}
 		if rules.ByTable == nil {
@@ -92,7 +92,7 @@ type Enforcement struct {
 
 // Enforce applies a table's rule to what was stored or begun before it.
 func (r Residency) Enforce(ctx context.Context, table string) (e Enforcement, err error) {
-	ctx = apartFromCall(ctx)
+	ctx = core.ApartFromCall(ctx)
 	if e.Restarted, err = r.restartJobs(ctx); err != nil {
 		return e, err
 	}
@@ -188,11 +188,6 @@ func ranWithout(j Job, table string, rules tabledb.Rules) bool {
 		}
 	}
 	return len(j.Pin) > 0 && !slices.Contains(known.Tables, table) && slices.Contains(RegionsOf(rules, j).Whole().Tables, table)
-}
-
-// apartFromCall is for writes that only follow from the rules as they are. A late copy of a request can do no harm with those.
-func apartFromCall(ctx context.Context) context.Context {
-	return context.WithValue(ctx, core.CallKey{}, nil)
 }
 
 // recordLineages traces the jobs that read outputs and were stored without a lineage. Every rule would otherwise apply to them.

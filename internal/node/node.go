@@ -79,6 +79,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	}
 	defer seat.Close()
 	book := seat.Ledger()
+	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
 	places, errPlaces := origin.Open(c.Attach)
 	notices, errNotices := outbox.Open(m, filepath.Join(c.Data, "outbox"))
 	if err := errors.Join(errPlaces, errNotices); err != nil {

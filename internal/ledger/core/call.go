@@ -107,6 +107,11 @@ func (l *Ledger) Answer(ctx context.Context, c Call, refused bool) error {
 	})
 }
 
+// ApartFromCall is for writes with which a late copy of a request can do no harm.
+func ApartFromCall(ctx context.Context) context.Context {
+	return context.WithValue(ctx, CallKey{}, nil)
+}
+
 // fenceCall takes a transaction's writes away if its call has been answered, and fails it if that has been overtaken.
 func (t *Txn) fenceCall() error {
 	c, within := t.Ctx.Value(CallKey{}).(Call)

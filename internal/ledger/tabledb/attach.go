@@ -257,6 +257,10 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		h.Through = withThrough(h.Through, at.Site, time.Time{})
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.Latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
+			if err := h.NeedPause(); err != nil {
+				return err
+			}
+			h.Grants.endAll(t.Txn, h.Id)
 			h.Head = h.reshaped(nil)
 			if len(h.Sites) == 0 { // the table is gone, so no drop could clear these, and the next of its name would inherit them
 				h.Through, h.Watermark = nil, Watermark{}

@@ -76,6 +76,11 @@ func (h History) widened(own drift.Schema, stats []piece.Stats, attached []Attac
 		return h.Head, nil
 	}
 	agreed, drifted := both.Columns, Drifted(table, both.Columns)
+	for narrow, wide := range pairs(drifted, agreed) {
+		if err := h.NeedPause(); err != nil && mayLoseSome(narrow, wide) {
+			return h.Head, err
+		}
+	}
 	loads := slices.Clone(now.Loads)
 	for _, load := range now.Replaced {
 		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return p.Replaced.By != "" }) {

@@ -165,7 +165,12 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if whole && h.DroppedAt > upTo {
 			return nil // this is a repeat, or another drop has done its work
 		}
-		if err := cmp.Or(h.refuseAttached(s), checkMeant(h.Latest(), s), h.Latest().checkHandedOver(s, upTo == h.Version)); err != nil {
+		unpaused := t.Barrier.needPauseInReach(h)
+		if whole {
+			unpaused = h.NeedPause()
+		}
+		isFirstTry := upTo >= t.Barrier.first
+		if err := cmp.Or(unpaused, h.refuseAttached(s), checkMeant(h.Latest(), s), h.Latest().checkHandedOver(s, isFirstTry)); err != nil {
 			return err
 		}
 		asOf, err := t.lastVersionAlike(h, s, upTo)
@@ -186,7 +191,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 			return t.CheckSentAfter(h.lastLoad())
 		case len(t.Writes) > 0:
 			dropped = now
-		case !t.Unsure && (upTo == h.Version || s.Load != "" && !known):
+		case !t.Unsure && (isFirstTry || s.Load != "" && !known):
 			return fmt.Errorf("table %s%v: %w; `braid loads %[1]s` lists what it has", table, s, core.ErrNotFound)
 		}
 		return nil
@@ -239,7 +244,7 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 			return p
 		})
 	}
-	if undo := rowsOnly; len(t.Writes) > 0 && s != (Selection{}) {
+	if undo := rowsOnly; len(t.Writes) > 0 && s != (Selection{}) && h.NeedPause() == nil { // a dark site may have loads in the wider types
 		if s.Load != "" {
 			undo = typesToo
 		}
@@ -260,8 +265,10 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 		h.Declaration, h.LastDropped, h.Losers, h.FailedLoads, h.Retention = Declaration{}, nil, nil, nil, Retention{}
 		h.Withdrawn, h.Through = nil, nil
 		deleteDebts(t, h.Id)
+		h.Grants.endAll(t.Txn, h.Id)
 		t.Advance(h.reshaped(nil))
 	} else if len(t.Writes) > 0 || len(h.Attachments) < attached {
+		h.Grants.noteMissed(t.Txn, h.Head)
 		t.Advance(h.Head)
 	}
 	return dropped

@@ -50,6 +50,9 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 		case now.PartitionColumns()[name]:
 			return fmt.Errorf("%w: table %s is partitioned by %q; drop those partitions first", core.ErrInvalid, table, column)
 		}
+		if err := h.NeedPause(); err != nil {
+			return err
+		}
 		h.DroppedColumns = append(slices.Clone(h.DroppedColumns), droppedColumn{name, h.Version + 1})
 		t.Advance(h.reshaped(left))
 		return t.CheckSentAfter(h.lastLoad()) // a column goes from all loads, and not only from those of the version

@@ -145,9 +145,13 @@ func (ls Lists) Write(ctx context.Context, load piece.Owner, columns []piece.Col
 }
 
 func InParallel[In, Out any](ctx context.Context, items []In, do func(context.Context, In) (Out, error)) ([]Out, error) {
+	return inParallelBy(ctx, filesAtOnce, items, do)
+}
+
+func inParallelBy[In, Out any](ctx context.Context, atOnce int, items []In, do func(context.Context, In) (Out, error)) ([]Out, error) {
 	results := make([]Out, len(items))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(filesAtOnce)
+	group.SetLimit(atOnce)
 	for i, item := range items {
 		group.Go(func() (err error) {
 			results[i], err = do(ctx, item)

@@ -402,7 +402,7 @@ func (t *Txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		return back, err
 	}
 	old := h.Latest().ReplacedBy(id)
-	if err := h.checkRevert(id, old, notes.Site, may.Administrator); err != nil {
+	if err := cmp.Or(h.NeedPause(notes.Site), h.checkRevert(id, old, notes.Site, may.Administrator)); err != nil {
 		return back, err
 	}
 	if err := t.refuseLoadedSince(h, id, old); err != nil {
@@ -416,6 +416,12 @@ func (t *Txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		t.bringBack(h, load.ID, id)
 	}
 	narrow := h.narrowed(func(load Load, _ Partition) bool { return load.isPartOf(id) }, columnsToo)
+	if err := h.NeedPause(); err != nil && len(narrow.Shapes) > len(h.Shapes) {
+		if !may.KeepTypes {
+			return back, err
+		}
+		narrow = h.Head
+	}
 	if err := refuseLastingType(h, id, narrow.columnsAt(h.Version+1)); err != nil && !may.KeepTypes {
 		return back, err
 	}

@@ -38,6 +38,9 @@ func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error
 		if !d.isEmpty() && len(d.Sites) == 0 && !h.Latest().exists() {
 			return fmt.Errorf("table %s: %w; load it first", table, core.ErrNotFound)
 		}
+		if err := t.Barrier.needPauseInReach(h); err != nil { // it is also how jobs are told to do without a dark site
+			return err
+		}
 		for _, seal := range h.seals {
 			if p, _ := period.Parse(seal.Partition); d.Watermark.Column != "" && p.Name == seal.Partition {
 				continue // a seal of a date alone states a watermark

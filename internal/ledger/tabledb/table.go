@@ -42,6 +42,8 @@ type Table struct {
 	Retention Retention
 	// FailedLoads are too, and may have been settled; see OpenFailedLoads.
 	FailedLoads []FailedLoad
+	// Grants are the present ones too. So their positions are this version's only if it was read as the latest.
+	Grants Grants `cbor:"-" json:"-"`
 
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
@@ -382,6 +384,7 @@ type History struct {
 	places          *loadPlaces
 	replaced        []Load
 	seals           []Seal
+	Grants          Grants `cbor:"-" json:"-"`
 	// index has the latest version's loads, since nearly every reader wants those.
 	index    *loadIndex
 	outlined *lastOutline
@@ -406,7 +409,7 @@ func (h History) At(version int64) Table {
 	t.Name, t.Declaration, t.Seals, t.Attachments, t.Losers = h.Name, h.Declaration, h.seals, h.Attachments, h.Losers
 	t.LastDropped, t.Retention, t.FailedLoads, t.removals, t.sums = h.LastDropped, h.Retention.Given(t.Loads), h.FailedLoads, h.Removals, h.sums
 	t.Columns, t.Widenings, t.Withdrawn, t.Shapes = h.columnsAt(version), h.Widenings, h.Withdrawn, h.Shapes
-	t.Through = h.Through
+	t.Through, t.Grants = h.Through, h.Grants
 	return t
 }
 

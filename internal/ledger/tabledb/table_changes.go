@@ -44,7 +44,7 @@ func withChanges(writes []clientv3.Op) []clientv3.Op {
 	tables := map[string]*tally{}
 	for i, write := range writes {
 		kind, rest, _ := strings.Cut(string(write.KeyBytes()), "/")
-		if kind += "/"; kind != VersionPrefix && kind != LoadPrefix && kind != SealPrefix {
+		if kind += "/"; kind != VersionPrefix && kind != LoadPrefix && kind != SealPrefix && kind != GrantPrefix {
 			continue
 		}
 		id, name, _ := strings.Cut(rest, "/")

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
@@ -90,15 +91,19 @@ func (l *Load) shareMemory(like Load) {
 
 // read makes last the version that the table has at the transaction's revision.
 func (m *tableMirror) read(t *Txn, id string, version int64) error {
-	kvs, err := t.Peek(TablePrefix+id, VersionPrefix+id)
+	found, err := t.Fetch(t.Reading(TablePrefix+id), t.Reading(VersionPrefix+id), t.Reading(GrantPrefix+id+"/", clientv3.WithPrefix()))
 	if err != nil {
 		return err
 	}
+	kvs := []*mvccpb.KeyValue{firstOf(found[0]), firstOf(found[1])}
 	h := History{Head: Head{Id: id}, headRevision: kvs[0].GetModRevision(), seals: m.last.seals, sums: t.Ledger.Sums, outlined: &m.outlined}
 	if kvs[0] != nil {
 		if err := kv.Decode(kvs[0].Value, &h.Head); err != nil {
 			return err
 		}
+	}
+	if h.Grants, err = decodeGrants(found[2].Kvs); err != nil {
+		return err
 	}
 	sameSeals, err := m.sync(t, kvs[1])
 	if err != nil {
@@ -121,6 +126,13 @@ func (m *tableMirror) read(t *Txn, id string, version int64) error {
 	}
 	m.last, m.lastRead, m.version = h, t.Revision, kvs[1]
 	return nil
+}
+
+func firstOf(found *clientv3.GetResponse) *mvccpb.KeyValue {
+	if len(found.Kvs) == 0 {
+		return nil
+	}
+	return found.Kvs[0]
 }
 
 // sync brings the records to the transaction's revision.

@@ -1,0 +1,219 @@
+package tabledb
+
+// This file keeps a change from making a load wrong that a site has confirmed and not yet published.
+//
+// Such a change first asks the sites to pause, by a write to their grants. A site answers by the write that publishes the
+// last of its loads. The change guards the table's version, and so those answers, and opens the grants again when it has ended.
+// A site judges no further load against a version from before that. If nobody opens its grant it does so itself, by
+// a write that makes the change's guard fail. So no clock is needed for safety, and any change may use another's pause.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
+)
+
+const (
+	// answerWithin outlasts the choice of a site's new lead and two writes over slow links.
+	answerWithin = 8 * time.Second
+	// LongestPause is how long a site waits for a change that may itself be waiting for a dark site.
+	LongestPause = answerWithin + 4*time.Second
+	answersEvery = 10 * time.Millisecond
+)
+
+// A pauseNeeded ends a try at a change. Barrier.Run tries it again once the sites have answered.
+type pauseNeeded struct {
+	id, table string
+	sites     []piece.Site
+	// orExcuse says that the change can do without a site that does not answer.
+	orExcuse bool
+}
+
+func (p pauseNeeded) Error() string {
+	return fmt.Sprintf("sites %v may have loads of table %s that they have not reported", p.sites, p.table)
+}
+
+// NeedPause passes if the version has all loads of some sites, or else of all, and they confirm no more until a later one.
+// A change that guards the version returns its error as it is.
+func (h History) NeedPause(only ...piece.Site) error {
+	sites := slices.DeleteFunc(h.Grants.unpaused(), func(site piece.Site) bool { return len(only) > 0 && !slices.Contains(only, site) })
+	if len(sites) == 0 {
+		return nil
+	}
+	return pauseNeeded{id: h.Id, table: h.Name, sites: sites}
+}
+
+func (all Grants) unpaused() (sites []piece.Site) {
+	for _, g := range all {
+		if g.MayHaveTail() {
+			sites = append(sites, g.Site)
+		}
+	}
+	return sites
+}
+
+// A Barrier is what one change has asked of the sites.
+type Barrier struct {
+	ledger *Ledger
+	// asked has the ids of the tables whose grants it must open again.
+	asked []string
+	// silent are the sites that did not answer.
+	silent []piece.Site
+	// first is the table's version before it asked.
+	first int64
+	// unsure says that an earlier try may have been applied.
+	unsure bool
+}
+
+// Update is kv.Store.Update for a change that may need sites to pause.
+func (b *Barrier) Update(ctx context.Context, change func(*Txn) error) (err error) {
+	defer func() {
+		if !errors.As(err, new(core.OvertakenError)) { // its client asks again at once, and a busy site's next loads would overtake that too
+			b.lift(ctx)
+		}
+	}()
+	for {
+		err = b.ledger.Store.Update(ctx, func(raw *kv.Txn) error {
+			b.unsure = b.unsure || raw.Unsure
+			t := Wrap(b.ledger, raw)
+			t.Barrier, t.Unsure = b, b.unsure
+			return change(t)
+		})
+		need, needed := errors.AsType[pauseNeeded](err)
+		if !needed {
+			return err
+		}
+		silent, err := b.await(core.ApartFromCall(ctx), need)
+		if err != nil {
+			return err
+		} else if len(silent) > 0 && !need.orExcuse {
+			return fmt.Errorf("%w: site %s did not answer, and may have loads of table %s that it has not reported; nothing was changed. "+
+				"Try again when it is back or, if it is gone for good, after `braid remove %[2]s --force`", core.ErrInvalid, silent[0], need.table)
+		}
+		b.silent = append(b.silent, silent...)
+	}
+}
+
+// Barriers makes changes that need to have heard from sites.
+type Barriers struct{ Ledger *Ledger }
+
+// New gives the barrier for one change.
+func (bs Barriers) New() *Barrier { return &Barrier{ledger: bs.Ledger} }
+
+// needPauseInReach is History.NeedPause for a change that goes on without the sites that do not answer.
+func (b *Barrier) needPauseInReach(h History) error {
+	if len(b.asked) == 0 {
+		b.first = h.Version
+	}
+	sites := Except(h.Grants.unpaused(), func(site piece.Site) bool { return slices.Contains(b.silent, site) || !b.ledger.InReach(site) })
+	if len(sites) == 0 {
+		return nil
+	}
+	return pauseNeeded{id: h.Id, table: h.Name, sites: sites, orExcuse: true}
+}
+
+// await asks some sites to pause, and gives those that have not in time.
+func (b *Barrier) await(ctx context.Context, need pauseNeeded) (silent []piece.Site, _ error) {
+	if !slices.Contains(b.asked, need.id) {
+		b.asked = append(b.asked, need.id)
+	}
+	isAmong := func(g Grant) bool { return slices.Contains(need.sites, g.Site) }
+	for ends := time.Now().Add(answerWithin); ; {
+		h, err := view(ctx, b.ledger.Local(), func(t *Txn) (History, error) { return t.PeekHistory(need.id) })
+		if err != nil {
+			return nil, err
+		}
+		// One that has answered may have been opened by another change since. The next try asks it again.
+		need.sites = slices.DeleteFunc(need.sites, func(site piece.Site) bool { return !h.Grants.Of(site).MayHaveTail() })
+		if len(need.sites) == 0 || time.Now().After(ends) {
+			return need.sites, nil
+		}
+		if slices.ContainsFunc(h.Grants, func(g Grant) bool { return isAmong(g) && g.State == GrantOpen }) {
+			if err := b.set(ctx, need.id, GrantAsked, func(g Grant) bool { return isAmong(g) && g.State == GrantOpen }); err != nil {
+				return nil, err
+			}
+		}
+		if !ctxtime.Sleep(ctx, answersEvery) {
+			return nil, fmt.Errorf("%v: %w", need, core.ErrUnavailable)
+		}
+	}
+}
+
+// set gives some of a table's grants a state.
+func (b *Barrier) set(ctx context.Context, table string, state GrantState, chosen func(Grant) bool) error {
+	return b.ledger.update(ctx, func(t *Txn) error {
+		h, err := t.PeekHistory(table)
+		t.Commutes = true
+		for _, g := range h.Grants {
+			if chosen(g) {
+				g.State = state
+				g.put(t.Txn, table)
+			}
+		}
+		return err
+	})
+}
+
+// lift may fail, since the sites go on by themselves in the end.
+func (b *Barrier) lift(ctx context.Context) {
+	for _, table := range b.asked {
+		_ = b.set(core.ApartFromCall(ctx), table, GrantOpen, func(g Grant) bool { return g.State == GrantAsked || g.State == GrantPaused })
+	}
+}
+
+// Flush returns once the ledger has every load that was confirmed before the call, of some tables or else of all.
+// It gives the sites that did not answer, whose newest loads may be missing.
+func (bs Barriers) Flush(ctx context.Context, tables ...string) (silent []piece.Site, _ error) {
+	ids, err := bs.granted(ctx, tables)
+	if err != nil {
+		return nil, err
+	}
+	each, err := inParallelBy(ctx, tablesAtOnce, ids, func(ctx context.Context, id string) (left []piece.Site, err error) {
+		err = bs.Ledger.update(ctx, func(t *Txn) error {
+			h, err := t.History(id)
+			if left = h.Grants.unpaused(); err != nil {
+				return err
+			}
+			return t.Barrier.needPauseInReach(h)
+		})
+		return left, err
+	})
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(each...)))), err
+}
+
+// End publishes all of a site's loads, and ends its grants. Each later load there is written to the ledger, which can refuse it.
+func (bs Barriers) End(ctx context.Context, site piece.Site) error {
+	ids, err := bs.granted(ctx, nil)
+	if err != nil {
+		return err
+	}
+	_, err = inParallelBy(ctx, tablesAtOnce, ids, func(ctx context.Context, id string) (struct{}, error) {
+		return struct{}{}, bs.Ledger.update(ctx, func(t *Txn) error {
+			h, err := t.History(id)
+			if err != nil {
+				return err
+			}
+			h.Grants.Of(site).End(t.Txn, id)
+			return h.NeedPause(site)
+		})
+	})
+	return err
+}
+
+// granted gives the ids of some tables, or else of all that have ever had a grant.
+func (bs Barriers) granted(ctx context.Context, tables []string) (ids []string, _ error) {
+	for _, table := range tables {
+		ids = append(ids, TableID(table))
+	}
+	if len(ids) > 0 {
+		return ids, nil
+	}
+	return view(ctx, bs.Ledger, func(t *Txn) ([]string, error) { return grantedTables(t.Txn) })
+}
