@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"node"},
 	{"web", "pgwire", "flight"},
 	{"service"},
-	{"survey", "membership", "slicer", "compact", "direct", "follow"},
+	{"survey", "membership", "slicer", "compact", "publish", "direct", "follow"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead", "outbox", "budget"},
 	{"ledger", "store", "kernel", "origin", "lake"},

@@ -91,7 +91,7 @@ func (s Segments) release(ctx context.Context, snapshot *TableSnapshot) error {
 		}
 	}
 	for _, id := range jobs {
-		if _, err := s.l.change(apartFromCall(ctx), id, released); err != nil {
+		if _, err := s.l.change(core.ApartFromCall(ctx), id, released); err != nil {
 			return err
 		}
 	}

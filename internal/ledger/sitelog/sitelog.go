@@ -18,11 +18,16 @@ import (
 // A Log is safe for all of a node's goroutines, and keeps its mirrors for them.
 type Log struct {
 	*tabledb.Intake
+	// Publishing is the Intake's Publisher.
+	Publishing *Publisher
 }
 
 // New makes a node's handle on the log in a store.
 func New(store kv.Store, ledger *tabledb.Ledger) *Log {
-	return &Log{Intake: tabledb.NewIntake(store, ledger)}
+	l := &Log{Intake: tabledb.NewIntake(store, ledger)}
+	l.Publishing = newPublisher(l)
+	l.Publisher = l.Publishing
+	return l
 }
 
 // Changes gives, by table id, the position of the last write about each table, and the position of the read.

@@ -75,7 +75,8 @@ type Barrier struct {
 // Update is kv.Store.Update for a change that may need sites to pause.
 func (b *Barrier) Update(ctx context.Context, change func(*Txn) error) (err error) {
 	defer func() {
-		if !errors.As(err, new(core.OvertakenError)) { // its client asks again at once, and a busy site's next loads would overtake that too
+		// The client of such a change asks again at once, and a busy site's next loads would overtake that too.
+		if !errors.As(err, new(core.OvertakenError)) && !errors.Is(err, errGained) {
 			b.lift(ctx)
 		}
 	}()

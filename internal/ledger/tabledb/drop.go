@@ -177,7 +177,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if err != nil {
 			return err
 		} else if whole && asOf < h.Version {
-			return fmt.Errorf("table %s has %w, by gaining rows; nothing was dropped, so drop it again", table, core.ErrChanged)
+			return fmt.Errorf("table %s has %w; nothing was dropped, so drop it again", table, errGained)
 		}
 		now := t.drop(h, s, asOf)
 		if whole {
@@ -198,6 +198,8 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 	})
 	return dropped, err
 }
+
+var errGained = fmt.Errorf("%w, by gaining rows", core.ErrChanged)
 
 // lastVersionAlike is the table's latest version if the selection has gained nothing since an earlier one, and otherwise
 // that earlier one. Most versions come of other things, such as a load that has only begun, and must not disturb a drop.

@@ -40,7 +40,7 @@ type Grant struct {
 	Published piece.Position `cbor:"3,keyasint,omitempty"`
 	// Missed is the table's version after the last drop that went on without this site's pause.
 	Missed int64 `cbor:"4,keyasint,omitempty"`
-	// Claim is the position of the site's last claim that has been decided, and Entered says that its load is in the ledger (see Entry).
+	// Claim is the position of the site's last claim that has been decided, and Entered says that its load is in the ledger (see Publications.Enter).
 	Claim   piece.Position `cbor:"5,keyasint,omitempty"`
 	Entered bool           `cbor:"6,keyasint,omitempty"`
 	// Written is the revision of the record, and so a version of the table.

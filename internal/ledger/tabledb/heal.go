@@ -223,6 +223,7 @@ func (t *Txn) swapHealed(h History, load Load, heals []LoadPartition) (Load, err
 	}
 	load.Healed, load.First, load.Was, load.Hidden = true, lost.FirstVersion(), lost.LineOfIDs(), lost.Hidden
 	load.Loader, load.HeldBy, load.Began, load.Committed = lost.Loader, lost.HeldBy, lost.Began, lost.Committed
+	load.Positions = lost.Positions
 	load.StandsFor, load.Appended, load.SharesFolder = h.Latest().replacements()[lost.ID], lost.Appended, lost.SharesFolder
 	record, _ := h.Load(lost.ID)
 	t.DropFrom(h, record, func(p Partition) bool { return lost.Has(p.Name) })

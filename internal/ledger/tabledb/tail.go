@@ -37,6 +37,8 @@ type Gate struct {
 	Load   piece.Owner `cbor:"4,keyasint,omitempty"`
 	// Trimmed is the position of the last load that has left the log.
 	Trimmed piece.Position `cbor:"5,keyasint,omitempty"`
+	// Claim is where the gate was last shut for a Load.
+	Claim piece.Position `cbor:"6,keyasint,omitempty"`
 }
 
 // IsShut reports whether offers, commits and seals must wait.

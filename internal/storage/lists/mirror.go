@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
@@ -91,18 +92,18 @@ func (m *Mirror) answer(ctx context.Context, req *mirrorRequest) (*struct{}, err
 	caller := mesh.Caller(ctx).Site()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), mirrorLimit) // the caller leaves when any site has answered
 	defer cancel()
-	// Only a file whose owner the ledger knows is ever deleted.
+	// A load that its site's log has confirmed is not in the ledger yet.
 	load, err := m.ledger.Local().Load(ctx, req.Load)
-	if err != nil {
+	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return nil, err
-	} else if load.Site != caller {
+	} else if _, isLoad := tabledb.ParseLoad(req.Load); !isLoad || err == nil && load.Site != caller {
 		return nil, fmt.Errorf("%s is not a load of site %s", req.Load, caller)
 	}
 	data, err := m.files.Get(ctx, req.File, caller)
 	if err != nil {
 		return nil, err
 	}
-	return &struct{}{}, m.files.Put(ctx, load.ID, data)
+	return &struct{}{}, m.files.Put(ctx, req.Load, data)
 }
 
 // Run fetches the lists that this site lacks, until the context ends.

@@ -1,0 +1,68 @@
+package sitelog
+
+// This file says which loads are published at once. Only a busy site saves its small loads up, to publish them as one.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/ledger/tabledb"
+)
+
+const (
+	// PublishedWithin is how long a busy site's loads wait. They stay in the log for as long again, for the jobs that run ahead of their records.
+	PublishedWithin = time.Minute
+	// busyLoads in that time make a site busy with a table.
+	busyLoads = 30
+	// LargeLoad, in bytes, gains nothing by being merged.
+	LargeLoad = 32 << 20
+	// promptly is two writes over slow links: one that was under way, and the next.
+	promptly = 3 * time.Second
+)
+
+// IsBusy goes by the loads that the log still has.
+func (s Standing) IsBusy(now time.Time) bool {
+	n := len(s.Tail.Loads)
+	return n >= busyLoads && now.Sub(s.Tail.Loads[n-busyLoads].Committed) < PublishedWithin
+}
+
+// IsDue reports whether something should be published at once. A job's gate goes by which partitions each site has.
+func (s Standing) IsDue(now time.Time) bool {
+	loads := s.Unpublished()
+	if s.HasNews() || len(loads) > 0 && !s.IsBusy(now) {
+		return true
+	}
+	isNew := tabledb.NewAt(s.Table, s.Grant.Site)
+	return slices.ContainsFunc(loads, func(load tabledb.Load) bool {
+		return load.Sum().Bytes >= LargeLoad || slices.ContainsFunc(load.Partitions, isNew)
+	})
+}
+
+// AwaitDue gives the lead a moment to publish what is due, so that a script's next command finds it in the ledger.
+// It does not wait at a site that seems to be dark.
+func (p *Publisher) AwaitDue(ctx context.Context, table string) {
+	ctx, cancel := context.WithTimeout(ctx, promptly)
+	defer cancel()
+	now := p.log.Ledger.Latest()
+	s, err := p.Read(ctx, table)
+	if err != nil || !s.IsDue(now) || p.isStuck(table, s) {
+		return
+	}
+	for ctxtime.Sleep(ctx, 5*time.Millisecond) {
+		if s.Table, err = p.ledger.Table(ctx, table, 0); err != nil {
+			break
+		}
+		if s.Grant = s.Table.Grants.Of(s.Grant.Site); len(s.Unpublished()) == 0 && !s.HasNews() {
+			return
+		}
+	}
+	p.stuck.Store(table, s.Grant.Published)
+}
+
+// isStuck reports whether nothing has been published since this node last waited in vain.
+func (p *Publisher) isStuck(table string, s Standing) bool {
+	at, _ := p.stuck.Load(table)
+	return at == s.Grant.Published
+}

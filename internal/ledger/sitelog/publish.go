@@ -1,0 +1,192 @@
+package sitelog
+
+// This file moves a table's tail into the ledger, and keeps the site's gate in step with its grant. Any node of the site may do either.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
+)
+
+// loadsAtOnce keeps a write to about a megabyte, which the slowest link carries well within a try.
+const loadsAtOnce = 128
+
+// A Publisher is a node's tabledb.Publisher.
+type Publisher struct {
+	log    *Log
+	ledger tabledb.Publications
+	// turns has a core.Latch for each table, since a node's second write would only lose to its first.
+	turns sync.Map
+	// stuck has, by table, the published position at which AwaitDue last gave up.
+	stuck sync.Map
+}
+
+func newPublisher(l *Log) *Publisher {
+	return &Publisher{log: l, ledger: tabledb.Publications{Ledger: l.Ledger}}
+}
+
+// A Standing is a table as the site's log has it, and as the ledger had it no earlier than the gate's Floor.
+type Standing struct {
+	Tail  tabledb.Tail
+	Table tabledb.History
+	Grant tabledb.Grant
+}
+
+// Read needs no other site, unless this one has no member of the ledger that is up to date.
+func (p *Publisher) Read(ctx context.Context, table string) (s Standing, err error) {
+	if s.Tail, err = p.log.Read(ctx, table); err != nil {
+		return s, err
+	}
+	s.Table, err = p.ledger.Table(ctx, table, s.Tail.Gate.Floor)
+	s.Grant = s.Table.Grants.Of(p.log.Site())
+	return s, err
+}
+
+// Unpublished gives the loads that the ledger lacks.
+func (s Standing) Unpublished() []tabledb.Load { return s.Tail.After(s.Grant.Published) }
+
+// HasNews reports whether the ledger lacks a seal, a watermark or a change of the site's debts, or waits for the site to pause.
+func (s Standing) HasNews() bool {
+	isNew := func(e tabledb.Event) bool { return e.At > s.Grant.Published }
+	return s.Grant.State == tabledb.GrantAsked || slices.ContainsFunc(s.Tail.Events, isNew) ||
+		s.Tail.Changed > s.Grant.Published && !tabledb.ShowsOwed(s.Table, s.Grant.Site, s.Tail.Owed)
+}
+
+// Flush returns once the ledger has all that the log had of a table at the call.
+func (p *Publisher) Flush(ctx context.Context, table string) error {
+	turn, _ := p.turns.LoadOrStore(table, core.NewLatch())
+	if err := turn.(core.Latch).Lock(ctx); err != nil {
+		return fmt.Errorf("%w: %w", core.ErrUnavailable, err)
+	}
+	defer turn.(core.Latch).Unlock()
+	var goal, published piece.Position
+	for {
+		s, err := p.Read(ctx, table)
+		if err != nil {
+			return err
+		}
+		if goal == 0 {
+			goal = s.Tail.Changed
+		}
+		if !s.IsInStep() {
+			if err := p.Follow(ctx, s); err != nil {
+				return err
+			}
+			continue
+		}
+		s.Grant.Published = max(s.Grant.Published, published) // the nearest member may not have the last write yet
+		if len(s.Unpublished()) == 0 && !s.HasNews() {
+			return nil
+		}
+		g, err := p.publish(ctx, s)
+		if err != nil && !errors.Is(err, core.ErrChanged) {
+			return err
+		} else if published = g.Published; err == nil && published >= goal && g.State != tabledb.GrantAsked {
+			return nil
+		}
+	}
+}
+
+// publish makes one write, which may leave some loads for the next.
+func (p *Publisher) publish(ctx context.Context, s Standing) (tabledb.Grant, error) {
+	next := tabledb.Publication{Tail: s.Tail, Loads: s.Unpublished(), UpTo: s.Tail.Changed}
+	if len(next.Loads) > loadsAtOnce {
+		next.Loads = next.Loads[:loadsAtOnce]
+		next.UpTo = next.Loads[loadsAtOnce-1].Positions.Last
+	}
+	if _, err := tabledb.InParallel(ctx, next.Loads, p.mirror); err != nil {
+		return s.Grant, err
+	}
+	return p.ledger.Publish(ctx, next)
+}
+
+// mirror gives a second site a long list of files, since every site compares its offers with that, even while this one is dark.
+func (p *Publisher) mirror(ctx context.Context, load tabledb.Load) (none struct{}, _ error) {
+	file, isFile := load.Sources.File()
+	if !isFile {
+		return none, nil
+	}
+	if _, err := p.log.Ledger.Files.Get(ctx, file, load.Site); errors.Is(err, tabledb.ErrListLost) {
+		return none, nil // it must not hold up the loads after it
+	}
+	if err := p.log.Ledger.Files.Mirror(ctx, load.ID, file); err != nil {
+		return none, fmt.Errorf("copy the list of the files of %s to a second site: %w", load.ID, err)
+	}
+	return none, nil
+}
+
+// IsInStep reports whether the gate is as the grant would have it.
+func (s Standing) IsInStep() bool {
+	gate, want := s.Tail.Gate, following(s.Tail.Gate, s.Grant)
+	if s.Grant.State != tabledb.GrantAsked && s.Grant.Missed <= gate.Floor { // only an answer needs the very revision
+		want.Floor = gate.Floor
+	}
+	return gate == want
+}
+
+// following gives the gate for a grant, unless it has followed a later one.
+func following(gate tabledb.Gate, g tabledb.Grant) tabledb.Gate {
+	if g.Written >= gate.Floor {
+		gate.Floor, gate.Granted = g.Written, g.State != tabledb.GrantEnded
+		gate.Paused = g.State == tabledb.GrantAsked || g.State == tabledb.GrantPaused
+	}
+	return gate
+}
+
+// Follow opens or shuts the gate as the grant says.
+func (p *Publisher) Follow(ctx context.Context, s Standing) error {
+	return p.changeGate(ctx, s.Tail.ID, s.Table.Name, func(_ *tabledb.LogTxn, gate tabledb.Gate) (tabledb.Gate, error) {
+		return following(gate, s.Grant), nil
+	})
+}
+
+func (p *Publisher) changeGate(ctx context.Context, id, name string, change func(*tabledb.LogTxn, tabledb.Gate) (tabledb.Gate, error)) error {
+	return p.log.Change(ctx, id, func(t *tabledb.LogTxn) error {
+		tail, err := t.Tail()
+		if err != nil {
+			return err
+		}
+		head := tail.LogHead
+		if head.Gate, err = change(t, head.Gate); err == nil && head.Gate != tail.Gate {
+			t.PutHead(cmp.Or(tail.Name, name), head)
+		}
+		return err
+	})
+}
+
+// Resume ends a pause that nobody has used.
+func (p *Publisher) Resume(ctx context.Context, s Standing) error {
+	return p.ledger.Resume(ctx, s.Tail.ID, s.Grant)
+}
+
+// Trim deletes the records that a grant had published. No job may need them.
+func (p *Publisher) Trim(ctx context.Context, table string, g tabledb.Grant) error {
+	return p.log.Change(ctx, table, func(t *tabledb.LogTxn) error {
+		tail, err := t.Tail()
+		if err != nil {
+			return err
+		}
+		head := tail.LogHead
+		head.Events = tabledb.Except(head.Events, func(e tabledb.Event) bool { return e.At <= g.Published })
+		old := tail.Loads[:min(len(tail.Loads)-len(tail.After(g.Published)), trimmedAtOnce)]
+		for _, load := range old {
+			t.Trim(load)
+			head.Gate.Trimmed = load.Positions.Last
+		}
+		if len(old) > 0 || len(head.Events) < len(tail.Events) {
+			head.Gate = following(head.Gate, g)
+			t.PutHead(tail.Name, head)
+		}
+		return nil
+	})
+}
+
+// trimmedAtOnce is several minutes of the busiest site's loads.
+const trimmedAtOnce = 8192

@@ -1,0 +1,119 @@
+package publish
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/sitelog"
+	"braid/internal/ledger/tabledb"
+)
+
+const (
+	// lookEvery is for a table that has something left to publish, to trim or to end.
+	lookEvery  = 2 * time.Second
+	retryAfter = time.Second
+	// busyRest lets one look serve many writes of a busy log.
+	busyRest = 50 * time.Millisecond
+	// roundLimit is several tries at a write over the slowest link.
+	roundLimit = 30 * time.Second
+	// trimEvery spaces out the writes that every commit under way loses to.
+	trimEvery = 10 * time.Second
+)
+
+// A worker looks after one table.
+type worker struct {
+	Config
+	table, name string
+	isBusy      bool
+	// These say since when it has seen this unpublished load first in the tail, this pause and this claim.
+	waiting, claimed spell[piece.Position]
+	paused           spell[int64]
+	// marks has the grant as it was first seen with each position, the oldest first.
+	marks   []mark
+	trimmed time.Time
+}
+
+type mark struct {
+	tabledb.Grant
+	seen time.Time
+}
+
+// A spell measures for how long something has kept one value.
+type spell[T comparable] struct {
+	value T
+	since time.Time
+}
+
+// see gives zero for the zero value.
+func (s *spell[T]) see(value T) time.Duration {
+	if value != s.value || value == *new(T) {
+		s.value, s.since = value, time.Now()
+		return 0
+	}
+	return time.Since(s.since)
+}
+
+// round does what is due, and says when to look again if nothing changes. Zero is never.
+func (w *worker) round(ctx context.Context) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, roundLimit)
+	defer cancel()
+	p := w.Ledger.Log.Publishing
+	s, err := p.Read(ctx, w.table)
+	if err != nil {
+		return 0, err
+	}
+	w.name, w.isBusy = s.Tail.Name, s.IsBusy(w.Ledger.Latest())
+	var first, claim piece.Position
+	var pause int64
+	if loads := s.Unpublished(); len(loads) > 0 {
+		first = loads[0].Positions.First
+	}
+	if s.Tail.Gate.Load != "" {
+		claim = s.Tail.Gate.Claim
+	}
+	if s.Grant.State == tabledb.GrantPaused {
+		pause = s.Grant.Written
+	}
+	switch waited, claimed, paused := w.waiting.see(first), w.claimed.see(claim), w.paused.see(pause); {
+	case claimed > sitelog.LongestClaim:
+		return lookEvery, p.Settle(ctx, s.Tail)
+	case !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || waited >= sitelog.PublishedWithin:
+		return lookEvery, p.Flush(ctx, w.table)
+	case paused > tabledb.LongestPause:
+		return lookEvery, p.Resume(ctx, s)
+	case len(s.Tail.Loads)+len(s.Tail.Events) == 0 && !s.Tail.Gate.IsShut():
+		w.marks = nil
+		return 0, nil
+	}
+	return lookEvery, w.trim(ctx, s)
+}
+
+// trim deletes from the log what has been published for a while, unless a job reads it there.
+func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
+	if n := len(w.marks); n == 0 || w.marks[n-1].Published < s.Grant.Published {
+		w.marks = append(w.marks, mark{s.Grant, time.Now()})
+	}
+	if time.Since(w.trimmed) < trimEvery || time.Since(w.marks[0].seen) < sitelog.PublishedWithin {
+		return nil
+	}
+	w.trimmed = time.Now()
+	oldest, err := w.oldestRead(ctx, s)
+	if err != nil {
+		return err
+	}
+	n := slices.IndexFunc(w.marks, func(m mark) bool { return time.Since(m.seen) < sitelog.PublishedWithin || m.Published > oldest })
+	if n < 0 {
+		n = len(w.marks)
+	} else if n == 0 {
+		return nil
+	}
+	w.marks = w.marks[n-1:]
+	return w.Ledger.Log.Publishing.Trim(ctx, w.table, w.marks[0].Grant)
+}
+
+// oldestRead is the position after which open jobs may read the log.
+func (w *worker) oldestRead(_ context.Context, s sitelog.Standing) (piece.Position, error) {
+	return s.Grant.Published, nil
+}
