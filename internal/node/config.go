@@ -227,6 +227,9 @@ func (c Config) StoreDir() string { return filepath.Join(c.Data, "store") }
 // LedgerDir is the data folder's part for a voter's copy of the ledger.
 func (c Config) LedgerDir() string { return filepath.Join(c.Data, "ledger") }
 
+// SiteLogDir is the data folder's part for a member's copy of its site's log.
+func (c Config) SiteLogDir() string { return filepath.Join(c.Data, "site-log") }
+
 // TempDir is the data folder's part for tasks to spill into.
 func (c Config) TempDir() string { return filepath.Join(c.Data, "tmp") }
 

@@ -19,7 +19,6 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
-	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/run/attach"
 	"braid/internal/run/compact"
@@ -73,11 +72,12 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	}
 	defer m.Close()
 	listFiles := lists.New(m, files, site.Locate)
-	seat, err := voter.Start(m, voter.Config{Dir: c.LedgerDir(), MemoDir: c.Identity, Log: slog.Default(), Files: listFiles})
+	seat, siteLog, err := c.takeSeats(m, listFiles)
 	if err != nil {
-		return fmt.Errorf("start the ledger: %w", err)
+		return err
 	}
 	defer seat.Close()
+	defer siteLog.Close()
 	book := seat.Ledger()
 	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
 	places, errPlaces := origin.Open(c.Attach)
@@ -120,7 +120,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, notices.Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
-		whileLeading(ctx, m, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
+		whileLeading(ctx, m, siteLog.Lead, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()
 }

@@ -52,7 +52,7 @@ func (t *tenure) readAlone(ctx context.Context) (stop func()) {
 
 func (t *tenure) runAlone(ctx context.Context) (err error) {
 	sockets := filepath.Join(t.config.Dir, socketDir)
-	proxy, err := startProxy(t.mesh, t.seat, sockets, &t.copied)
+	proxy, err := startProxy(t.mesh, t.config.group, t.seat, sockets, &t.copied)
 	if err != nil {
 		return err
 	}

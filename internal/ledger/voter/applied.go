@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -92,17 +93,17 @@ func checkApplied(dataDir string, noted uint64) error {
 		return err
 	}
 	// A power cut can undo the rename of a snapshot. Etcd then repeats it, and never starts from a database that is older.
-	if applied < noted && applied >= extent.snapshot {
+	if applied < noted && applied >= extent.start.GetIndex() {
 		return fmt.Errorf("the ledger's database is at entry %d on this disk, and had reached %d: %s", applied, noted, replacedRemedy)
 	}
 	return nil
 }
 
-// A logExtent has the index of a log's latest snapshot, its last entry, which may be that snapshot's, and its last state.
+// A logExtent has a log's latest snapshot, its last entry, which may be that snapshot's, and its last state.
 type logExtent struct {
-	snapshot uint64
-	last     *raftpb.Entry
-	state    *raftpb.HardState
+	start *walpb.Snapshot
+	last  *raftpb.Entry
+	state *raftpb.HardState
 }
 
 func extentOfLog(dir string) (logExtent, error) {
@@ -119,7 +120,7 @@ func extentOfLog(dir string) (logExtent, error) {
 	_, state, entries, err := log.ReadAll()
 	// ReadAll skips the entries up to the snapshot, so it does not see that those have replaced an earlier leader's longer log.
 	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() < latest.GetTerm() })
-	return logExtent{latest.GetIndex(), lastOf(entries, &raftpb.Entry{Index: latest.Index, Term: latest.Term}), state}, err
+	return logExtent{latest, lastOf(entries, &raftpb.Entry{Index: latest.Index, Term: latest.Term}), state}, err
 }
 
 func lastOf(entries []*raftpb.Entry, otherwise *raftpb.Entry) *raftpb.Entry {

@@ -82,7 +82,7 @@ func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
 		if node == "" {
 			continue
 		}
-		client, err := v.finder.newClient(node)
+		client, err := v.finder.newClient(node, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -117,14 +117,7 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 		}
 	}
 	member, restored := Member{Seat: newSeat(), Node: self}, filepath.Join(work, "ledger")
-	log := zap.NewNop().WithOptions(zap.WithFatalHook(zapcore.WriteThenPanic)) // or etcd would end the process without a word
-	if err := catchPanic(func() error {
-		return snapshot.NewV3(log).Restore(snapshot.RestoreConfig{
-			SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
-			Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
-			RevisionBump: ledger.RevisionJump, MarkCompacted: true, SkipHashCheck: true, // unpack has checked it
-		})
-	}); err != nil {
+	if err := restoreAs(member, database, restored, ledger.RevisionJump); err != nil {
 		return fmt.Errorf("restore the ledger: %w", err)
 	}
 	former, err := membersIn(database)
@@ -146,6 +139,18 @@ func Restore(dir, memoDir string, self piece.Node, backup io.Reader, checks ...f
 		return fmt.Errorf("keep this node's copy of the ledger, which needs room in %s: %w; nothing was changed", filepath.Dir(dir), err)
 	}
 	return takePlace(restored, dir)
+}
+
+// restoreAs makes a new folder for the one voter of a database's records. It adds bump to the revision, and then forgets all earlier ones.
+func restoreAs(member Member, database, dir string, bump uint64) error {
+	log := zap.NewNop().WithOptions(zap.WithFatalHook(zapcore.WriteThenPanic)) // or etcd would end the process without a word
+	return catchPanic(func() error {
+		return snapshot.NewV3(log).Restore(snapshot.RestoreConfig{
+			SnapshotPath: database, OutputDataDir: filepath.Join(dir, etcdDir),
+			Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
+			RevisionBump: bump, MarkCompacted: bump > 0, SkipHashCheck: true, // the caller has checked every record
+		})
+	})
 }
 
 // lastKnown gives a stopped node's memo, and the restores that its disks tell of.

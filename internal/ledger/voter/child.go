@@ -56,6 +56,7 @@ type childOrders struct {
 	MemberList MemberList
 	Heartbeat  time.Duration
 	Alone      bool // see alone.go
+	Group      group
 }
 
 // RunChildIfAsked must come first in main and in TestMain. In a process that a
@@ -77,7 +78,7 @@ func runChild(text string) error {
 		return err
 	}
 	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
-	control := &Control{origin: orders.MemberList.Origin, started: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
+	control := &Control{origin: orders.MemberList.Origin, started: make(chan struct{}), ready: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
 	calls := rpc.NewServer()
 	if err := calls.Register(control); err != nil {
 		return err
@@ -108,6 +109,7 @@ func runChild(text string) error {
 	close(control.started)
 	go func() { control.failed <- control.keepScrubbing() }()
 	if !orders.Alone {
+		go control.awaitReady(orders.Group)
 		go keepMaintaining(server)
 		go keepNotingApplied(server, appliedPath, noted)
 	}
@@ -137,8 +139,30 @@ type pipes struct {
 	io.WriteCloser
 }
 
-// serveClients waits until the member has applied a write of its own, and so has
-// caught up. It leaves out etcd's interceptors, which let learners only read.
+// awaitReady waits until the member has applied a write of its own. A new member may get that write inside a snapshot, and
+// then repeats it only after 7 s. A site's log is short of copies meanwhile, so there a read through the leader counts too.
+func (c *Control) awaitReady(g group) {
+	defer close(c.ready)
+	for {
+		select {
+		case <-c.server.ReadyNotify():
+			return
+		case <-time.After(hurry):
+		}
+		if g == siteGroup && c.canReadByLeader() {
+			return
+		}
+	}
+}
+
+func (c *Control) canReadByLeader() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), hurry)
+	defer cancel()
+	_, err := c.server.Range(ctx, &pb.RangeRequest{Key: []byte("any key")})
+	return err == nil
+}
+
+// serveClients waits until the member has caught up. It leaves out etcd's interceptors, which let learners only read.
 // A member that is alone can write nothing, and waits only until it has applied its log.
 func (c *Control) serveClients(alone bool) error {
 	s := c.server
@@ -149,7 +173,7 @@ func (c *Control) serveClients(alone bool) error {
 			time.Sleep(hurry) // first, since it learns what is committed as it reads the log
 		}
 	} else {
-		<-s.ReadyNotify()
+		<-c.ready
 	}
 	listener, err := net.Listen("unix", clientSocket)
 	if err != nil {
@@ -184,6 +208,7 @@ func endWithLeader(s *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
 type Control struct {
 	server  *etcdserver.EtcdServer
 	started chan struct{}
+	ready   chan struct{} // closed once the member has caught up
 	origin  Origin
 	// failed ends the process.
 	failed chan error
@@ -209,7 +234,7 @@ type Report struct {
 func (c *Control) Report(_ struct{}, r *Report) error {
 	<-c.started
 	select {
-	case <-c.server.ReadyNotify():
+	case <-c.ready:
 		r.Ready = true
 	default:
 	}

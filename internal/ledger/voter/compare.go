@@ -68,7 +68,7 @@ func (t *tenure) keepComparing(ctx context.Context, child *process) error {
 				continue
 			}
 			asking, cancel := context.WithTimeout(ctx, greetTimeout)
-			theirs, err := mesh.Call[MemberID, digests](asking, t.mesh, m.Node, digestsMethod, &m.Seat)
+			theirs, err := mesh.Call[MemberID, digests](asking, t.mesh, m.Node, t.config.group.name(digestsMethod), &m.Seat)
 			if cancel(); err == nil {
 				others = append(others, *theirs)
 			}

@@ -141,6 +141,9 @@ func (v *Voter) FromOwnCopy() bool {
 // writes, so no member gives up its copy. A ledger with several voters goes on beside one with a single voter, whose nodes stop.
 // Between equals the members of the lower era stop.
 func (v *Voter) checkRival(other MemberList) error {
+	if v.config.group == siteGroup { // the ledger has put its eras in order
+		return nil
+	}
 	own, _ := v.known()
 	lower, higher := own, other // also if they have the same era, as two restores in one minute do
 	if other.Era < own.Era {
@@ -170,13 +173,16 @@ func (v *Voter) checkRival(other MemberList) error {
 var ErrRestoredAgain = errors.New("the ledger has been restored again while this node ran")
 
 // checkLedgerAt comes between connecting to a node's member and using it. That may be a member of a restored ledger by now.
-func (v *Voter) checkLedgerAt(ctx context.Context, node piece.Node) error {
+func (v *Voter) checkLedgerAt(ctx context.Context, node piece.Node, epoch uint64) error {
 	if v.greet(ctx, []piece.Node{node}, greeting{}, nil)[node].Seat == 0 {
 		return fmt.Errorf("%s does not say which ledger its member serves", node)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.used.Era != 0 && v.used != v.memberList.Origin {
+	if v.memberList.Epoch != epoch {
+		return errors.New("the log has begun a new epoch")
+	}
+	if v.config.group == ledgerGroup && v.used.Era != 0 && v.used != v.memberList.Origin {
 		return v.fail(ErrRestoredAgain)
 	}
 	v.used = v.memberList.Origin

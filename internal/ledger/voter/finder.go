@@ -43,6 +43,7 @@ type finder struct {
 	urged  time.Time
 	node   piece.Node
 	client *clientv3.Client
+	epoch  uint64 // the only one that the client connects to
 }
 
 func newFinder(v *Voter) *finder {
@@ -50,17 +51,22 @@ func newFinder(v *Voter) *finder {
 }
 
 func (f *finder) Pick(ctx context.Context) (*clientv3.Client, error) {
+	client, _, err := f.pick(ctx)
+	return client, err
+}
+
+func (f *finder) pick(ctx context.Context) (_ *clientv3.Client, epoch uint64, _ error) {
 	f.start.Do(func() { f.spawn(f.run) })
 	select {
 	case <-f.found:
 	case <-f.ctx.Done():
-		return nil, net.ErrClosed
+		return nil, 0, net.ErrClosed
 	case <-ctx.Done():
-		return nil, errNoVoter
+		return nil, 0, errNoVoter
 	}
 	f.choice.Lock()
 	defer f.choice.Unlock()
-	return f.client, nil
+	return f.client, f.epoch, nil
 }
 
 func (f *finder) Urge() {
@@ -89,8 +95,9 @@ func (f *finder) run() {
 		if well && node.Site() == f.mesh.Self().Site() {
 			atHome = time.Now()
 		}
-		if node != "" && node != f.node && (well || f.node == "" || f.isUrged()) {
-			f.connect(node)
+		memberList, _ := f.known()
+		if node != "" && (node != f.node || memberList.Epoch != f.epoch) && (well || f.node == "" || f.isUrged()) {
+			f.connect(node, memberList.Epoch)
 		}
 		rest := idleEvery
 		switch {
@@ -189,23 +196,23 @@ func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 func (v *Voter) informants() []piece.Node {
 	nodes := v.tipped()
 	for _, site := range v.mesh.Sites() {
-		if lead, ok := v.mesh.Lead(site); ok {
+		if lead, ok := v.mesh.Lead(site); ok && v.config.group.admits(v.mesh, lead) {
 			nodes = append(nodes, lead)
 		}
 	}
 	return nodes
 }
 
-func (f *finder) dial(ctx context.Context, node piece.Node) (net.Conn, error) {
+func (f *finder) dial(ctx context.Context, node piece.Node, epoch uint64) (net.Conn, error) {
 	service := farClientService
 	if node.Site() == f.mesh.Self().Site() {
 		service = clientService
 	}
-	conn, err := f.mesh.Dial(ctx, node, service)
+	conn, err := f.mesh.Dial(ctx, node, f.config.group.name(service))
 	if err != nil {
 		return nil, err
 	}
-	if err := f.checkLedgerAt(ctx, node); err != nil {
+	if err := f.checkLedgerAt(ctx, node, epoch); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	if service == farClientService {
@@ -214,7 +221,7 @@ func (f *finder) dial(ctx context.Context, node piece.Node) (net.Conn, error) {
 	return conn, nil
 }
 
-func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
+func (f *finder) newClient(node piece.Node, epoch uint64) (*clientv3.Client, error) {
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints:          []string{"ledger:0"},
 		Logger:             zap.NewNop(),
@@ -222,7 +229,7 @@ func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
 		// A hidden repeat of a write would hide that its first outcome is unknown.
 		MaxUnaryRetries: 1,
 		DialOptions: []grpc.DialOption{
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return f.dial(ctx, node) }),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return f.dial(ctx, node, epoch) }),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: hurry, Multiplier: 2, MaxDelay: 5 * hurry},
 				MinConnectTimeout: dialTimeout,
@@ -238,8 +245,8 @@ func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
 
 // connect changes member. Closing the old client ends its calls and watches,
 // which are then tried again.
-func (f *finder) connect(node piece.Node) {
-	client, err := f.newClient(node)
+func (f *finder) connect(node piece.Node, epoch uint64) {
+	client, err := f.newClient(node, epoch)
 	if err != nil {
 		f.config.Log.Error("ledger: make a client", "err", err)
 		return
@@ -247,7 +254,7 @@ func (f *finder) connect(node piece.Node) {
 	f.config.Log.Debug("ledger: using a member", "member", node)
 	f.choice.Lock()
 	old := f.client
-	f.node, f.client = node, client
+	f.node, f.client, f.epoch = node, client, epoch
 	f.choice.Unlock()
 	if old == nil {
 		close(f.found)

@@ -40,7 +40,7 @@ func TestReadsFromAnotherSitesMemberAreCompressed(t *testing.T) {
 	_, err := kv.Store{Voters: finder}.Create(c.ctx, func(t *kv.Txn) { t.Writes = append(t.Writes, kv.Storing("zeros", content)) })
 	c.check(err)
 
-	client := must(finder.newClient("b/0"))
+	client := must(finder.newClient("b/0", 0))
 	defer client.Close()
 	var crossed int64
 	c.until("the record is read", func() bool {

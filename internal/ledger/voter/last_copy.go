@@ -44,6 +44,9 @@ func (v *Voter) giveUpSeat() error {
 // keepOverruled keeps the node's database for good, if it is from before the restore that began an era. That restore may have been
 // made from an older copy, which nobody can tell at a stopped node, and then this one has acknowledged writes that no other has.
 func (v *Voter) keepOverruled(era uint64) error {
+	if v.config.group == siteGroup { // no operator has chosen the copy, or could go back to this one
+		return nil
+	}
 	dir := v.config.Dir
 	_, own, err := readSeat(dir, v.mesh.Self())
 	if err != nil && !errors.Is(err, errSeatDamaged) {
@@ -164,6 +167,9 @@ func (v *Voter) superseded() bool {
 		}()
 	}
 	wanted := min(2, len(v.sitesThatAre(mesh.Serving))+len(v.sitesThatAre(mesh.Draining)))
+	if v.config.group == siteGroup {
+		wanted = 1
+	}
 	sites := map[piece.Site]bool{}
 	for range memberList.Members {
 		if site := <-answers; site != "" {

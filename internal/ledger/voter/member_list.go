@@ -28,9 +28,9 @@ func (s MemberID) urls() types.URLs { return types.MustNewURLs([]string{s.url()}
 
 // A Member keeps a copy of the ledger. A learner does not vote.
 type Member struct {
-	Seat    MemberID   `json:"Seat"`
-	Node    piece.Node `json:"Node"`
-	Learner bool       `cbor:",omitempty" json:"Learner"`
+	Seat    MemberID   `cbor:"Seat" json:"Seat"`
+	Node    piece.Node `cbor:"Node" json:"Node"`
+	Learner bool       `cbor:"Learner,omitempty" json:"Learner"`
 }
 
 // name is what etcd calls the member.
@@ -48,23 +48,26 @@ func parseName(name string) (Member, error) {
 // An Origin tells apart the ledgers that restores have made. It is zero for a cluster's first.
 type Origin struct {
 	// Era is the minute of the restore, or more if that is needed to be above all that its node had met.
-	Era uint64 `cbor:",omitempty" json:"Era"`
+	Era uint64 `cbor:"Era,omitempty" json:"Era"`
 	// After is the highest era that the restored node had met under disk format 10 or earlier, which kept no names. It counts as knowing all up to that.
-	After      uint64     `cbor:",omitempty" json:"After"`
-	RestoredAt piece.Node `cbor:",omitempty" json:"RestoredAt"`
+	After      uint64     `cbor:"After,omitempty" json:"After"`
+	RestoredAt piece.Node `cbor:"RestoredAt,omitempty" json:"RestoredAt"`
 	// Former names the members before the restore, with spaces between. Their sites still count, though they have no seat yet.
-	Former string `cbor:",omitempty" json:"Former,omitempty"`
+	Former string `cbor:"Former,omitempty" json:"Former,omitempty"`
 	// Knew names the other restores that the restored node knew of; see knownRestores.
-	Knew string `cbor:",omitempty" json:"Knew,omitempty"`
+	Knew string `cbor:"Knew,omitempty" json:"Knew,omitempty"`
 	// OwnCopy says that a member's database was restored, and not a backup.
-	OwnCopy bool `cbor:",omitempty" json:"OwnCopy,omitempty"`
+	OwnCopy bool `cbor:"OwnCopy,omitempty" json:"OwnCopy,omitempty"`
+	// Epoch and MayLack are for a site's log, where After is the era before this one; see the type Epoch.
+	Epoch   uint64 `cbor:"Epoch,omitempty" json:"Epoch,omitempty"`
+	MayLack bool   `cbor:"MayLack,omitempty" json:"MayLack,omitempty"`
 }
 
 // A MemberList lists the members, in order of seat, as of an index in the log.
 type MemberList struct {
 	Origin
-	Index   uint64   `json:"Index"`
-	Members []Member `json:"Members"`
+	Index   uint64   `cbor:"Index" json:"Index"`
+	Members []Member `cbor:"Members" json:"Members"`
 }
 
 func newMemberList(origin Origin, index uint64, members []Member) MemberList {

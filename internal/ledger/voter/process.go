@@ -28,7 +28,7 @@ func startProcess(orders childOrders, workDir string, log *slog.Logger) (*proces
 		return nil, err
 	}
 	cmd := running.Child(context.Background(), childEnv+"="+string(text))
-	cmd.Args = []string{os.Args[0], "ledger-member"} // for ps
+	cmd.Args = []string{os.Args[0], orders.Group.name("ledger-member")} // for ps
 	cmd.Dir = workDir
 	in, errIn := cmd.StdinPipe()
 	out, errOut := cmd.StdoutPipe()

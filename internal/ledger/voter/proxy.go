@@ -41,9 +41,10 @@ const (
 // A proxy joins a child's Unix sockets to the mesh. Etcd cannot be given a
 // dialer, so each other member has a socket here that leads to it.
 type proxy struct {
-	mesh *mesh.Mesh
-	self MemberID
-	dir  *os.File
+	mesh  *mesh.Mesh
+	group group
+	self  MemberID
+	dir   *os.File
 	// byNumber is a short name for dir. It is made once, since connections are still being passed on when dir is closed.
 	byNumber            string
 	inbound             *http.Server
@@ -51,7 +52,7 @@ type proxy struct {
 	routes              map[MemberID]io.Closer
 }
 
-func startProxy(m *mesh.Mesh, self MemberID, dir string, copied *atomic.Int64) (*proxy, error) {
+func startProxy(m *mesh.Mesh, g group, self MemberID, dir string, copied *atomic.Int64) (*proxy, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, err
 	}
@@ -59,13 +60,13 @@ func startProxy(m *mesh.Mesh, self MemberID, dir string, copied *atomic.Int64) (
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{mesh: m, self: self, dir: d, byNumber: fmt.Sprint("/proc/self/fd/", d.Fd()), routes: map[MemberID]io.Closer{}}
-	p.clients, p.farClients = m.Listen(clientService), squeezedListener{m.Listen(farClientService)}
+	p := &proxy{mesh: m, group: g, self: self, dir: d, byNumber: fmt.Sprint("/proc/self/fd/", d.Fd()), routes: map[MemberID]io.Closer{}}
+	p.clients, p.farClients = g.listen(m, clientService), squeezedListener{g.listen(m, farClientService)}
 	toChild := forward(self, &http.Transport{
 		DisableKeepAlives: true, // etcd closes idle connections without warning
 		DialContext:       func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", p.path(peerSocket)) },
 	})
-	p.inbound = serve(squeezedListener{m.Listen(peerService)}, onlyHTTP2(), func(w http.ResponseWriter, r *http.Request) {
+	p.inbound = serve(g.listenToPeers(m), onlyHTTP2(), func(w http.ResponseWriter, r *http.Request) {
 		// Etcd would tell the sender of a message for an earlier seat on this
 		// node that the sender itself had been removed, and it would stop.
 		if r.Host != self.socket() {
@@ -160,7 +161,7 @@ type route struct {
 }
 
 func (p *proxy) newRoute(to Member, listener net.Listener, founding bool) route {
-	r := route{urgent: &dialer{mesh: p.mesh, to: to}, bulk: &dialer{mesh: p.mesh, to: to}}
+	r := route{urgent: &dialer{mesh: p.mesh, group: p.group, to: to}, bulk: &dialer{mesh: p.mesh, group: p.group, to: to}}
 	urgent, bulk := forward(to.Seat, r.urgent.transport()), forward(to.Seat, r.bulk.transport())
 	// A new member asks every other in turn for its version. Connect to all at once.
 	go func() {
@@ -189,8 +190,9 @@ func (r route) Close() error { return errors.Join(r.server.Close(), r.urgent.Clo
 
 // A dialer makes one connection to a member at a time.
 type dialer struct {
-	mesh *mesh.Mesh
-	to   Member
+	mesh  *mesh.Mesh
+	group group
+	to    Member
 
 	mu     sync.Mutex
 	last   net.Conn
@@ -217,7 +219,7 @@ func (d *dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := d.mesh.Dial(ctx, d.to.Node, peerService)
+	conn, err := d.group.dialPeer(ctx, d.mesh, d.to.Node)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.last = conn; err != nil {
@@ -227,7 +229,7 @@ func (d *dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if d.closed {
 		return nil, errors.Join(net.ErrClosed, conn.Close())
 	}
-	return squeeze(conn), nil
+	return conn, nil
 }
 
 func (d *dialer) Close() error {

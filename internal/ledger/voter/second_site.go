@@ -71,7 +71,7 @@ func (v *Voter) AwaitSecondSite(ctx context.Context, revision int64) error {
 }
 
 func (v *Voter) hasReached(ctx context.Context, node piece.Node, m milestone) bool {
-	has, err := mesh.Call[milestone, bool](ctx, v.mesh, node, reachMethod, &m)
+	has, err := mesh.Call[milestone, bool](ctx, v.mesh, node, v.config.group.name(reachMethod), &m)
 	return err == nil && *has
 }
 

@@ -60,6 +60,10 @@ func (s *steward) act(ctx context.Context, answers map[MemberID]answer) (busy bo
 	if err != nil || !report.Leader {
 		return false
 	}
+	select {
+	case s.leading <- report.MemberList:
+	default:
+	}
 	members := s.assess(report.MemberList, answers)
 	if heir, found := s.soundHeir(report.MemberList, answers); found {
 		s.change(ctx, Step{handOver, heir})
@@ -87,6 +91,9 @@ func (s *steward) act(ctx context.Context, answers map[MemberID]answer) (busy bo
 }
 
 func (s *steward) plan(members []health) (Step, []piece.Site) {
+	if s.config.group == siteGroup {
+		return s.planAtSite(members)
+	}
 	return seatingWithWitness(s.sitesThatAre(mesh.Serving), s.witnessSites(), members)
 }
 
@@ -112,9 +119,7 @@ func (s *steward) change(ctx context.Context, step Step) (_ MemberList, done boo
 	}
 	if err == nil && step.Act == add {
 		s.invited[step.Member.Node] = time.Now()
-		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-		defer cancel()
-		_, err = mesh.Call[invitation, struct{}](ctx, s.mesh, step.Member.Node, joinMethod, &invitation{step.Member.Seat, report.MemberList})
+		err = s.invite(ctx, step.Member, report.MemberList)
 	}
 	s.log.Info("ledger: change of members", "act", step.Act.String(), "member", step.Member.name(), "err", err)
 	return report.MemberList, err == nil
@@ -152,12 +157,23 @@ func (s *steward) assess(memberList MemberList, answers map[MemberID]answer) (me
 	return members
 }
 
-func (s *steward) leaving(node piece.Node) bool { return s.mesh.Standing(node) != mesh.Serving }
+func (s *steward) leaving(node piece.Node) bool {
+	if s.config.group == siteGroup {
+		return s.mesh.Standing(node) == mesh.Removed || rosterOf(s.mesh).find(node).Draining
+	}
+	return s.mesh.Standing(node) != mesh.Serving
+}
+
+func (s *steward) invitedLately(node piece.Node) bool {
+	return time.Since(s.invited[node]) < inviteAgainAfter
+}
 
 // candidate finds a node at the site that answers and has no live member. The site's lead comes after its gateways, so that
 // one failure does not take both. A private node is reached only through those, so it is asked only to succeed a voter that is gone.
 func (s *steward) candidate(ctx context.Context, site piece.Site, members []health) (piece.Node, bool) {
-	if !s.mesh.Reachable(site) {
+	if s.config.group == siteGroup {
+		return s.firstFree(ctx, s.freeAtSite(members), members)
+	} else if !s.mesh.Reachable(site) {
 		return "", false
 	}
 	nodes := slices.Clone(s.mesh.Gateways(site))
@@ -186,7 +202,7 @@ func (v *Voter) someLive(context.Context, *struct{}) (*[]piece.Node, error) {
 
 func (s *steward) firstFree(ctx context.Context, nodes []piece.Node, members []health) (piece.Node, bool) {
 	nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool {
-		return s.leaving(n) && !s.mayWitness(n) || time.Since(s.invited[n]) < inviteAgainAfter ||
+		return s.leaving(n) && !s.mayWitness(n) || s.invitedLately(n) ||
 			slices.ContainsFunc(members, func(h health) bool { return h.Node == n && h.Phase != Vacant && h.Phase != Unfit })
 	})
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)

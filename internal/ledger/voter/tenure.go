@@ -61,6 +61,7 @@ type tenure struct {
 	state  sync.Mutex
 	phase  Phase
 	unfit  bool
+	lost   bool  // see answer.Lost
 	marks  marks // its own is the one on disk
 	unread bool  // see answer.Unread
 	led    time.Time
@@ -118,7 +119,7 @@ func (t *tenure) hear(g greeting, memberList MemberList) answer {
 		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
 	}
 	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat], Alone: t.alone}
-	a.Slow, a.Unread = t.late >= slowMarks, t.unread
+	a.Slow, a.Unread, a.Lost = t.late >= slowMarks, t.unread, t.lost
 	if t.phase == Learning {
 		a.Copied = t.copied.Load()
 	}
@@ -147,7 +148,7 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 		}
 		crashes++
 		lost := errors.Is(err, errOld) || errors.Is(err, errDiffers) || errors.Is(err, errDamaged) || errors.Is(err, errRemoved)
-		t.set(func() { t.phase, t.leader, t.unfit = Checking, false, lost || crashes >= maxCrashes })
+		t.set(func() { t.phase, t.leader, t.lost, t.unfit = Checking, false, lost, lost || crashes >= maxCrashes })
 		switch {
 		case ctx.Err() != nil:
 		case errors.Is(err, errRemoved):
@@ -155,8 +156,7 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 			return
 		case lost:
 			// The files stay: if no quorum is left, they are all that there is.
-			t.log.Warn("ledger: not voting until the other voters give this site a new seat", "err", err,
-				"remedy", "if no other voters are left, put the newest disk back, or see `braid restore --help`")
+			t.log.Warn("ledger: not voting until the other voters give this site a new seat", "err", err, "remedy", t.config.group.lostSeatRemedy())
 			return
 		default:
 			t.log.Warn("ledger: this node's member stopped, and will start again", "err", err)
@@ -173,7 +173,7 @@ func (t *tenure) check(ctx context.Context) error {
 		return err
 	}
 	mark := t.mark()
-	if mark > 0 { // or else it has never run, and has nothing to read
+	if mark > 0 && t.config.group == ledgerGroup { // without a mark it has never run, and has nothing to read
 		defer t.readAlone(ctx)()
 	}
 	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, 2*hurry) {
@@ -247,7 +247,7 @@ func (t *tenure) round(ctx context.Context) (MemberList, map[MemberID]answer) {
 }
 
 func (t *tenure) orders(memberList MemberList) childOrders {
-	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), MemoDir: t.config.MemoDir, Self: Member{Seat: t.seat, Node: t.mesh.Self()}, MemberList: memberList, Heartbeat: t.config.Heartbeat}
+	return childOrders{Dir: filepath.Join(t.config.Dir, etcdDir), MemoDir: t.config.MemoDir, Self: Member{Seat: t.seat, Node: t.mesh.Self()}, MemberList: memberList, Heartbeat: t.config.Heartbeat, Group: t.config.group}
 }
 
 // runBetweenMarks makes an old disk of every copy from before the member's start and, unless the node crashes, from before its end.
@@ -267,7 +267,7 @@ func (t *tenure) runBetweenMarks(ctx context.Context) error {
 // run runs etcd until something goes wrong.
 func (t *tenure) run(ctx context.Context) error {
 	sockets := filepath.Join(t.config.Dir, socketDir)
-	proxy, err := startProxy(t.mesh, t.seat, sockets, &t.copied)
+	proxy, err := startProxy(t.mesh, t.config.group, t.seat, sockets, &t.copied)
 	if err != nil {
 		return err
 	}

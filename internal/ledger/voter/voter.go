@@ -11,6 +11,8 @@
 // raising, and that the others remember. The steward, which runs at the ledger's
 // leader, then gives the site a new seat, which does not vote until it has caught
 // up. It does the same for a dead member, and for a new site.
+//
+// StartSiteLog runs the same machinery a second time, for the site's own log.
 package voter
 
 import (
@@ -49,6 +51,7 @@ type Config struct {
 	Heartbeat time.Duration
 	// memoryHalvings is for tests too. It lowers the first limit on a member's memory.
 	memoryHalvings int
+	group          group
 }
 
 // A Voter is one node's part in the ledger, whether or not it holds a seat.
@@ -64,6 +67,8 @@ type Voter struct {
 	// learned tells the tenure of a newer member list.
 	learned chan struct{}
 	failed  chan error
+	// leading offers the member list at each of the steward's rounds, while this node's member leads.
+	leading chan MemberList
 
 	seating    sync.Mutex // held while one tenure gives way to the next
 	raisingEra sync.Mutex
@@ -76,9 +81,28 @@ type Voter struct {
 }
 
 // Start takes up the node's seat, if it has one. It does not wait for the ledger.
-func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
-	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+func Start(m *mesh.Mesh, config Config) (*Voter, error) {
+	v, seat, err := open(m, config)
+	if err != nil {
 		return nil, err
+	}
+	v.remember(v.memberList.Origin)
+	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
+	if seat != 0 {
+		v.sit(seat, false)
+	}
+	v.spawn(func() {
+		v.grace.keep(v.ctx, func() Origin { memberList, _ := v.known(); return memberList.Origin }, v.config.Log)
+	})
+	v.serve()
+	mesh.Serve(m, liveMethod, v.someLive)
+	return v, nil
+}
+
+// open reads the node's seat, and starts nothing.
+func open(m *mesh.Mesh, config Config) (_ *Voter, _ MemberID, err error) {
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return nil, 0, err
 	}
 	if config.Log == nil {
 		config.Log = slog.Default()
@@ -87,33 +111,29 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 		config.Heartbeat = heartbeat
 	}
 	seat, memberList, err := readSeat(config.Dir, m.Self())
-	if err == nil && memberList.RestoredAt == m.Self() {
+	if err == nil && memberList.RestoredAt == m.Self() && config.group == ledgerGroup {
 		err = adoptRestore(config, memberList.Origin)
 	}
 	if errors.Is(err, errSeatDamaged) {
 		config.Log.Warn("ledger: giving up this node's seat", "err", err)
 	} else if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	v := &Voter{config: config, mesh: m, memberList: memberList, grace: grace{memoDir: config.MemoDir}, learned: make(chan struct{}, 1), failed: make(chan error, 1)}
+	v := &Voter{config: config, mesh: m, memberList: memberList, grace: grace{memoDir: config.MemoDir}}
+	v.learned, v.failed, v.leading = make(chan struct{}, 1), make(chan error, 1), make(chan MemberList)
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
 	m.AddSitesOf(memberList.nodesEver())
-	v.remember(memberList.Origin)
-	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
-	if seat != 0 {
-		v.sit(seat, false)
-	}
+	return v, seat, nil
+}
+
+// serve comes after the node has taken up its seat, or it would say that it has none.
+func (v *Voter) serve() {
 	v.spawn(v.expireLastCopy)
-	v.spawn(func() {
-		v.grace.keep(v.ctx, func() Origin { memberList, _ := v.known(); return memberList.Origin }, config.Log)
-	})
-	mesh.Serve(m, greetMethod, v.answer)
-	mesh.Serve(m, joinMethod, v.join)
-	mesh.Serve(m, liveMethod, v.someLive)
-	mesh.Serve(m, reachMethod, v.reach)
-	mesh.Serve(m, digestsMethod, v.giveDigests)
-	return v, nil
+	offer(v.mesh, v.config.group, greetMethod, v.answer)
+	offer(v.mesh, v.config.group, joinMethod, v.join)
+	offer(v.mesh, v.config.group, reachMethod, v.reach)
+	offer(v.mesh, v.config.group, digestsMethod, v.giveDigests)
 }
 
 // Ledger is this node's handle. It connects when first used.
@@ -121,11 +141,11 @@ func (v *Voter) Ledger() *ledger.Ledger { return v.ledger }
 
 // Close ends the node's member, if it has one. The seat stays on disk.
 func (v *Voter) Close() {
-	v.seating.Lock()
-	defer v.seating.Unlock()
 	v.mu.Lock()
 	v.cancel()
 	v.mu.Unlock()
+	v.seating.Lock()
+	defer v.seating.Unlock()
 	v.tasks.Wait()
 }
 
@@ -199,6 +219,8 @@ type answer struct {
 	Alone bool `cbor:",omitempty"`
 	// Unread says that it has yet to read its marks, so that Mark vouches for nothing.
 	Unread bool `cbor:",omitempty"`
+	// Lost says that it is Unfit for good.
+	Lost bool `cbor:",omitempty"`
 	// Slow says that its disk is, so that clients are better served by any other member.
 	Slow bool `cbor:",omitempty"`
 	// Uses is the member that a lead has chosen, for the nodes of its site.
@@ -259,7 +281,7 @@ func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enoug
 		}
 		answers[node] = answer{}
 		go func() {
-			a, err := mesh.Call[greeting, answer](ctx, v.mesh, node, greetMethod, &g)
+			a, err := mesh.Call[greeting, answer](ctx, v.mesh, node, v.config.group.name(greetMethod), &g)
 			if err != nil {
 				a = &answer{}
 			}
@@ -332,6 +354,13 @@ func (v *Voter) NeedsVoteOf(ctx context.Context, node piece.Node) bool {
 type invitation struct {
 	Seat       MemberID
 	MemberList MemberList
+}
+
+func (v *Voter) invite(ctx context.Context, m Member, memberList MemberList) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := mesh.Call[invitation, struct{}](ctx, v.mesh, m.Node, v.config.group.name(joinMethod), &invitation{m.Seat, memberList})
+	return err
 }
 
 func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {

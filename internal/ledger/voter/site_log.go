@@ -1,0 +1,222 @@
+package voter
+
+// This file runs a site's log: a second etcd cluster, whose members are all at that site (journal/site-ingest.md).
+//
+// Seats, marks, scrubs and the steward are as in the ledger. But nobody founds or restores a site's log by hand.
+// The ledger has a record of each, and a compare-and-swap on that decides who may begin a new era of it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/durable"
+	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
+	"braid/internal/mesh"
+)
+
+const (
+	// siteHeartbeat makes a leader's death cost 1 to 2 s.
+	siteHeartbeat = 100 * time.Millisecond
+	// epochBits are those of a revision below its epoch.
+	epochBits     = 36
+	logCollection = "log"
+)
+
+// A logRecord is what the ledger knows of a site's log.
+type logRecord struct {
+	MemberList MemberList `cbor:"1,keyasint"`
+	// Revision is not below any write that earlier voters committed without these.
+	Revision int64 `cbor:"2,keyasint,omitempty"`
+	// LedgerEra differs from the ledger's own if that has been restored since.
+	LedgerEra uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// An Epoch is a stretch of a log's history in which no write was lost. The first has the number 0.
+type Epoch struct {
+	Number uint64
+	// MayLack says that the epoch began from a copy which may lack confirmed writes. It is not set if
+	// a restore of the ledger came first, since the operator then knows that recent loads are gone.
+	MayLack bool
+}
+
+// SiteLogConfig says where a node keeps its part of its site's log.
+type SiteLogConfig struct {
+	// Dir and MemoDir are as in Config, and must not be the ledger's.
+	Dir, MemoDir string
+	Log          *slog.Logger
+	Ledger       *ledger.Ledger
+	// Prepare makes an epoch fit for use. Each node's calls wait until it has succeeded there, so it must recognise its own effect.
+	Prepare func(context.Context, kv.Store, Epoch) error
+}
+
+// A SiteLog is one node's part in its site's log, whether or not it holds a seat.
+type SiteLog struct {
+	voter   *Voter
+	book    *ledger.Ledger
+	prepare func(context.Context, kv.Store, Epoch) error
+	// preparing has room for one caller.
+	preparing chan struct{}
+	// prepared is one more than the number of the last epoch that Prepare has succeeded in.
+	prepared atomic.Uint64
+}
+
+// StartSiteLog takes up the node's seat, if it has one. It waits for neither the log nor the ledger.
+func StartSiteLog(m *mesh.Mesh, c SiteLogConfig) (*SiteLog, error) {
+	if c.Log == nil {
+		c.Log = slog.Default()
+	}
+	log := slog.New(siteLogHandler{c.Log.Handler()})
+	if c.MemoDir != "" {
+		if err := durable.MakeFolder(c.MemoDir, 0o700); err != nil {
+			log.Warn("only other voters will be able to tell an old disk", "err", err)
+		}
+	}
+	_ = os.Rename(c.Dir+replacedSuffix, c.Dir) // it is there if takePlace was cut short; this never takes the place of a folder
+	v, seat, err := open(m, Config{Dir: c.Dir, MemoDir: c.MemoDir, Log: log, Heartbeat: siteHeartbeat, group: siteGroup})
+	if err != nil {
+		return nil, err
+	}
+	l := &SiteLog{voter: v, book: c.Ledger, prepare: c.Prepare, preparing: make(chan struct{}, 1)}
+	if err := l.resume(seat); err != nil {
+		v.Close()
+		return nil, err
+	}
+	v.spawn(l.keepRecording)
+	v.serve()
+	offer(m, siteGroup, copyMethod, l.describeCopy)
+	offer(m, siteGroup, succeedMethod, l.succeed)
+	return l, nil
+}
+
+// Close ends the node's member, if it has one. The seat stays on disk.
+func (l *SiteLog) Close() { l.voter.Close() }
+
+// Store is this node's handle on the log's records. It connects when first used.
+// Revisions only rise, and the bits above the lowest 36 are the number of their epoch.
+func (l *SiteLog) Store() kv.Store { return kv.Store{Voters: l, Node: l.voter.mesh.Self} }
+
+func (l *SiteLog) unprepared() kv.Store {
+	return kv.Store{Voters: l.voter.finder, Node: l.voter.mesh.Self}
+}
+
+// Pick gives a client only of an epoch that has been prepared. A client never connects to another epoch's member.
+func (l *SiteLog) Pick(ctx context.Context) (*clientv3.Client, error) {
+	client, epoch, err := l.voter.finder.pick(ctx)
+	if err != nil || l.prepare == nil || l.prepared.Load() > epoch {
+		return client, err
+	}
+	select {
+	case l.preparing <- struct{}{}:
+		defer func() { <-l.preparing }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if memberList, _ := l.voter.known(); l.prepared.Load() <= memberList.Epoch {
+		if err := l.prepare(ctx, l.unprepared(), Epoch{memberList.Epoch, memberList.MayLack}); err != nil {
+			return nil, fmt.Errorf("prepare the site's log: %w", err)
+		}
+		l.prepared.Store(memberList.Epoch + 1)
+	}
+	return client, nil
+}
+
+// Urge has the node look for a better member more often.
+func (l *SiteLog) Urge() { l.voter.finder.Urge() }
+
+// Standings asks every member how it is. A drained node may be stopped once it is not among them.
+func (l *SiteLog) Standings(ctx context.Context) []Standing { return l.voter.Standings(ctx) }
+
+func (l *SiteLog) records() core.Collection[logRecord] {
+	return core.NewCollection[logRecord](&l.book.Core, logCollection)
+}
+
+func (l *SiteLog) site() string { return string(l.voter.mesh.Self().Site()) }
+
+func (l *SiteLog) ledgerEra() uint64 { return l.book.Core.Voters.Era() }
+
+// readRecord gives an empty record if there is none.
+func (l *SiteLog) readRecord(ctx context.Context) (logRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	record, err := l.records().Get(ctx, l.site())
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return logRecord{}, fmt.Errorf("read the ledger's record of this site's log: %w", err)
+	}
+	l.voter.learn(record.MemberList)
+	return record, nil
+}
+
+// keepRecording keeps the ledger's record up to date while this node's member leads.
+func (l *SiteLog) keepRecording() {
+	var last logRecord
+	for {
+		select {
+		case <-l.voter.ctx.Done():
+			return
+		case memberList := <-l.voter.leading:
+			next := logRecord{MemberList: memberList, LedgerEra: l.ledgerEra()}
+			if next.LedgerEra == last.LedgerEra && slices.Equal(memberList.Members, last.MemberList.Members) {
+				continue
+			}
+			if err := l.record(next); err != nil {
+				l.voter.config.Log.Debug("cannot record the members yet", "err", err)
+			} else {
+				last = next
+			}
+		}
+	}
+}
+
+// record takes a member list that the leader has applied. Etcd goes on committing by the old voters until then, and the read comes after.
+func (l *SiteLog) record(next logRecord) (err error) {
+	ctx, cancel := context.WithTimeout(l.voter.ctx, changeTimeout)
+	defer cancel()
+	next.Revision, err = kv.View(ctx, l.unprepared(), func(t *kv.Txn) (int64, error) {
+		_, err := t.Peek("any key")
+		return t.Revision, err
+	})
+	if err != nil {
+		return err
+	}
+	return l.records().Update(ctx, l.site(), func(old *logRecord) (*logRecord, error) {
+		if old != nil && (old.MemberList.edition() > next.MemberList.edition() ||
+			old.LedgerEra == next.LedgerEra && slices.Equal(old.MemberList.Members, next.MemberList.Members)) {
+			l.voter.learn(old.MemberList)
+			return old, nil
+		}
+		return &next, nil
+	})
+}
+
+var errOvertaken = errors.New("another node has begun a new era of the log first")
+
+// claim records a new era, unless the ledger has one that its founder did not know of.
+func (l *SiteLog) claim(ctx context.Context, memberList MemberList) error {
+	return l.records().Update(ctx, l.site(), func(old *logRecord) (*logRecord, error) {
+		switch {
+		case old == nil || old.MemberList.Era <= memberList.After:
+			return &logRecord{MemberList: memberList, LedgerEra: l.ledgerEra()}, nil
+		case old.MemberList.Origin == memberList.Origin:
+			return old, nil
+		}
+		return nil, errOvertaken
+	})
+}
+
+// nextOrigin goes by the clock too, since a restored ledger may have forgotten the last era.
+func (l *SiteLog) nextOrigin(last Origin) Origin {
+	return Origin{
+		Era: max(uint64(time.Now().Unix()/60), last.Era+1), After: last.Era, RestoredAt: l.voter.mesh.Self(),
+		Epoch: last.Epoch, MayLack: last.MayLack,
+	}
+}

@@ -1,0 +1,324 @@
+package voter
+
+// This file lets one node begin a new era of its site's log, when the voters cannot go on.
+//
+// If they were two, the survivor's log has every committed write. It commits all that it has, and goes on with the same
+// revisions. The old era cannot commit without it, so nothing is lost, and it does no harm if the other was only cut off.
+// Otherwise most voters must be lost for good. The new era then begins a new epoch too, from the newest copy that is left.
+//
+// The successor stops its member, builds the next folder beside the old one, claims the era in the ledger, and swaps the folders.
+// Once the next folder is complete, the old member must not run until the ledger has answered, even after a restart.
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"braid/internal/base/ctxtime"
+)
+
+const (
+	copyMethod    = "ledger.copy"
+	succeedMethod = "ledger.succeed"
+
+	// These are on the names of folders beside the log's.
+	nextSuffix = ".next"
+	workSuffix = ".work"
+)
+
+var (
+	errSucceeding = errors.New("this node is changing its seat")
+	errCanGoOn    = errors.New("the log's voters may yet go on")
+)
+
+// describeCopy gives the revision of this node's copy, or 0 if it has none that can be read.
+func (l *SiteLog) describeCopy(context.Context, *struct{}) (*int64, error) {
+	v := l.voter
+	if !v.seating.TryLock() {
+		return nil, errSucceeding
+	}
+	defer v.seating.Unlock()
+	if child := v.runningChild(); child != nil { // which has locked the file
+		ctx, cancel := context.WithTimeout(v.ctx, greetTimeout)
+		defer cancel()
+		report, _ := child.call(ctx, "Report", struct{}{}) // a new member that cannot start has no copy
+		return &report.Revision, nil
+	}
+	var revision int64
+	if database, _, err := ownCopy(v.config.Dir); err == nil {
+		revision, _ = revisionOf(database)
+	}
+	return &revision, nil
+}
+
+// revisionOf is that of a database's last write.
+func revisionOf(database string) (revision int64, err error) {
+	err = viewDatabase(database, func(tx *bbolt.Tx) error {
+		if last, _ := tx.Bucket(schema.Key.Name()).Cursor().Last(); last != nil {
+			revision = int64(binary.BigEndian.Uint64(last))
+		}
+		return nil
+	})
+	return revision, err
+}
+
+// succeed goes on though its caller does not wait.
+func (l *SiteLog) succeed(context.Context, *struct{}) (*struct{}, error) {
+	v := l.voter
+	if !v.seating.TryLock() {
+		return nil, errSucceeding
+	}
+	defer v.seating.Unlock()
+	record, err := l.readRecord(v.ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := l.poll(v.ctx, v.mesh.Live())
+	survivor, _ := p.survivor()
+	if v.ctx.Err() != nil || survivor != v.mesh.Self() && !p.hopeless() {
+		return nil, errCanGoOn
+	}
+	_, old := v.known()
+	var seat MemberID
+	if old != nil {
+		if old.end(); old.fit() {
+			seat = old.seat
+		}
+	}
+	if err := l.buildNext(p, record, old); err != nil {
+		return nil, errors.Join(err, l.sitAgain(seat))
+	}
+	return &struct{}{}, l.settle(seat)
+}
+
+// resume takes up the node's seat at its start, or finishes the succession that a crash has cut short.
+func (l *SiteLog) resume(seat MemberID) error {
+	v := l.voter
+	next, _, err := readSeat(v.config.Dir+nextSuffix, v.mesh.Self())
+	if err != nil && !errors.Is(err, errSeatDamaged) {
+		return err
+	} else if next == 0 {
+		return l.sitAgain(seat)
+	}
+	v.seating.Lock()
+	go func() {
+		defer v.seating.Unlock()
+		if err := l.settle(seat); err != nil && v.ctx.Err() == nil {
+			v.config.Log.Warn("this node has not begun its new era", "err", err)
+		}
+	}()
+	return nil
+}
+
+// sitAgain gives up the next folder, and takes up the old seat, if any.
+func (l *SiteLog) sitAgain(seat MemberID) error {
+	if err := vacate(l.voter.config.Dir + nextSuffix); err != nil {
+		return err
+	}
+	if seat != 0 {
+		l.voter.sit(seat, false)
+	}
+	return nil
+}
+
+// settle claims the era of the next folder, for however long the ledger takes to answer.
+func (l *SiteLog) settle(oldSeat MemberID) error {
+	v := l.voter
+	next := v.config.Dir + nextSuffix
+	seat, memberList, err := readSeat(next, v.mesh.Self())
+	if err != nil {
+		return err
+	}
+	if err := l.claim(v.ctx, memberList); errors.Is(err, errOvertaken) {
+		return errors.Join(err, l.sitAgain(oldSeat))
+	} else if err != nil {
+		return err
+	}
+	if err := takePlace(next, v.config.Dir); err != nil {
+		return err
+	}
+	v.learn(memberList)
+	v.sit(seat, true)
+	return nil
+}
+
+// buildNext writes the seat last, which makes the folder complete.
+func (l *SiteLog) buildNext(p prospect, record logRecord, old *tenure) error {
+	v := l.voter
+	next, work := v.config.Dir+nextSuffix, v.config.Dir+workSuffix
+	if err := errors.Join(vacate(next), os.RemoveAll(work), os.Mkdir(work, 0o700)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(work)
+	origin, database := l.nextOrigin(p.Origin), filepath.Join(work, "database")
+	replayed, err := replay(old, filepath.Join(work, "replay"), database)
+	if err == nil {
+		err = errors.Join(old.checkStopped(), replayed.checkWhole(p, record, old.seat))
+	}
+	var bump uint64
+	if err != nil {
+		if !p.hopeless() || v.ctx.Err() != nil {
+			return fmt.Errorf("%w, and this node's copy may lack writes: %w", errAwaitingVoters, err)
+		}
+		v.config.Log.Warn("most voters are lost, so a new epoch begins from a copy that may lack writes", "err", err)
+		revision, err := salvage(v.config.Dir, database, replayed != nil)
+		if err != nil {
+			return err
+		}
+		origin.Epoch, origin.MayLack = origin.Era, record.LedgerEra == l.ledgerEra() || record.MemberList.Era < p.Era
+		bump = origin.Epoch<<epochBits - uint64(revision)
+	} else {
+		v.config.Log.Info("this node goes on alone, with every write", "revision", replayed.Revision)
+	}
+	member := Member{Seat: newSeat(), Node: v.mesh.Self()}
+	if err := restoreAs(member, database, next, bump); err != nil {
+		return err
+	}
+	earlier, _ := readMemo(v.config.MemoDir) // what it lacks can only make the new seat's disk seem older
+	if err := errors.Join(syncTree(next), writeEarlier(next, earlier)); err != nil {
+		return err
+	}
+	return writeSeat(next, member.Seat, MemberList{Origin: origin, Members: []Member{member}})
+}
+
+// salvage makes a database of the node's own copy if that is sound, and else an empty one.
+func salvage(dir, database string, made bool) (revision int64, err error) {
+	if !made {
+		own, _, err := ownCopy(dir)
+		if err == nil {
+			err = errors.Join(os.RemoveAll(database), rebuild(own, database, digest{}))
+		}
+		if err != nil {
+			return 0, errors.Join(os.RemoveAll(database), writeEmpty(database))
+		}
+	}
+	return revisionOf(database)
+}
+
+func writeEmpty(path string) error {
+	database, err := bbolt.Open(path, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(database.Update(func(tx *bbolt.Tx) (err error) {
+		for _, bucket := range schema.AllBuckets {
+			_, failed := tx.CreateBucketIfNotExists(bucket.Name())
+			err = errors.Join(err, failed)
+		}
+		return err
+	}), database.Close())
+}
+
+// A replayedLog is a member's state once all of its log has been applied, whether or not it was known to be committed.
+type replayedLog struct {
+	Report
+	// changing says that the doubtful part of the log changes who votes.
+	changing bool
+}
+
+// checkWhole passes if every commit since the record was written has needed this member, and it has all that came before.
+func (r *replayedLog) checkWhole(p prospect, record logRecord, seat MemberID) error {
+	voters := r.MemberList.voters()
+	switch {
+	case len(voters) != 2 || !slices.ContainsFunc(voters, func(m Member) bool { return m.Seat == seat }):
+		return errors.New("it was not one of two voters")
+	case r.changing || !slices.Equal(voters, p.voters()) || !slices.Equal(voters, record.MemberList.voters()) || r.Revision < record.Revision:
+		return errors.New("the voters were changing")
+	}
+	return nil
+}
+
+// replay runs a copy of a stopped member by itself, and writes what that comes to as a new database.
+func replay(t *tenure, dir, database string) (*replayedLog, error) {
+	if t == nil {
+		return nil, errors.New("it has no seat")
+	}
+	if has, err := copiesIn(t.config.Dir); err != nil || has.learning {
+		return nil, errors.Join(errors.New("it had not caught up"), err)
+	}
+	sockets := filepath.Join(dir, socketDir)
+	if err := errors.Join(os.CopyFS(filepath.Join(dir, etcdDir), os.DirFS(filepath.Join(t.config.Dir, etcdDir))), os.Mkdir(sockets, 0o700)); err != nil {
+		return nil, err
+	}
+	if err := linkOrCopy(filepath.Join(t.config.Dir, digestFile), filepath.Join(dir, digestFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	var replayed replayedLog
+	var end uint64
+	if err := catchPanic(func() (err error) { end, replayed.changing, err = commitAll(logIn(dir)); return err }); err != nil {
+		return nil, err
+	}
+	memberList, _ := t.known()
+	orders := t.orders(memberList)
+	orders.Dir, orders.Alone = filepath.Join(dir, etcdDir), true
+	var err error
+	if replayed.Report, err = t.applyUpTo(end, orders, sockets); err != nil {
+		return nil, err
+	}
+	if err := rebuild(databaseIn(dir), database, digest{}); err != nil {
+		return nil, err
+	}
+	return &replayed, nil
+}
+
+// checkStopped makes the checks that come before a member's start.
+func (t *tenure) checkStopped() error {
+	if !t.fit() {
+		return errors.New("its member is unfit")
+	}
+	noted, err := readApplied(filepath.Join(t.config.Dir, appliedFile))
+	return errors.Join(err, t.checkDisk(), checkApplied(filepath.Join(t.config.Dir, etcdDir), noted))
+}
+
+func (t *tenure) applyUpTo(index uint64, orders childOrders, sockets string) (Report, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, succeedWithin)
+	defer cancel()
+	child, err := startProcess(orders, sockets, t.log)
+	if err != nil {
+		return Report{}, err
+	}
+	defer child.stop()
+	for {
+		// Reach commits the database after it has made its report.
+		if report, err := child.call(ctx, "Reach", int64(0)); err != nil || report.MemberList.Index >= index {
+			return report, err
+		}
+		ctxtime.Sleep(ctx, reachPoll)
+	}
+}
+
+// commitAll marks all of a log as committed, and gives its last index.
+func commitAll(dir string) (end uint64, changing bool, err error) {
+	extent, err := extentOfLog(dir)
+	if err != nil {
+		return 0, false, err
+	}
+	log, err := wal.Open(zap.NewNop(), dir, extent.start)
+	if err != nil {
+		return 0, false, err
+	}
+	defer log.Close()
+	_, state, entries, err := log.ReadAll()
+	if err != nil {
+		return 0, false, err
+	}
+	end = extent.last.GetIndex()
+	changing = slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
+		var change raftpb.ConfChange
+		return e.GetIndex() > state.GetCommit() && e.GetType() != raftpb.EntryNormal &&
+			(proto.Unmarshal(e.GetData(), &change) != nil || change.GetType() != raftpb.ConfChangeAddLearnerNode)
+	})
+	term := max(state.GetTerm(), extent.last.GetTerm())
+	return end, changing, errors.Join(log.Save(&raftpb.HardState{Term: &term, Vote: new(state.GetVote()), Commit: &end}, nil), log.Sync())
+}

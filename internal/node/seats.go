@@ -1,0 +1,31 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"braid/internal/ledger/sitelog"
+	"braid/internal/ledger/tabledb"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+)
+
+// siteLogMemo is the folder beside the node's certificates by which it tells an old copy of its site's log.
+const siteLogMemo = "site-log-marks"
+
+// takeSeats starts the node's parts in the ledger and in its site's log. Close the second first.
+func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *voter.SiteLog, error) {
+	seat, err := voter.Start(m, voter.Config{Dir: c.LedgerDir(), MemoDir: c.Identity, Log: slog.Default(), Files: files})
+	if err != nil {
+		return nil, nil, fmt.Errorf("start the ledger: %w", err)
+	}
+	book := seat.Ledger()
+	siteLog, err := voter.StartSiteLog(m, voter.SiteLogConfig{Dir: c.SiteLogDir(), MemoDir: filepath.Join(c.Identity, siteLogMemo), Ledger: book})
+	if err != nil {
+		seat.Close()
+		return nil, nil, fmt.Errorf("start the site's log: %w", err)
+	}
+	book.Log = sitelog.New(siteLog.Store(), &book.TableDB)
+	return seat, siteLog, nil
+}
