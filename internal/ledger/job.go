@@ -23,7 +23,7 @@ func IDOf(user, requestID string) tabledb.JobID {
 // A State is where a job stands. Only Finished is final.
 type State string
 
-// A job waits until its input is pinned. It is Reported as waiting until that pin is final.
+// A job waits until its input is pinned. It is Reported as waiting until its sites have answered.
 const (
 	Waiting   State = "waiting"
 	Running   State = "running"
@@ -142,25 +142,21 @@ type Job struct {
 	Refused bool `cbor:"21,keyasint,omitempty"`
 	// Repeats is set if the refused submission had the request id of this earlier job.
 	Repeats tabledb.JobID `cbor:"85,keyasint,omitempty"`
-	// Awaited is set while the attempt waits for loads.
-	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
 	// Partial is set with the pin, if the job runs without some of its input.
 	Partial []tabledb.Shortfall `cbor:"62,keyasint,omitempty"`
-	// Provisional marks a pin that may yet be dropped, since the job waits for a site's answer; see provisional.go.
-	Provisional bool `cbor:"136,keyasint,omitempty"`
-	// FailedAhead is why the work on an earlier provisional pin failed. The job does no more work until its pin is final.
-	FailedAhead string `cbor:"137,keyasint,omitempty"`
-	// Heard has the sites that have answered. The ledger has every notice that they kept when the job was submitted.
+	// Asking marks a pin that may yet be dropped, since the job waits for a site's answer; see cuts.go.
+	Asking bool `cbor:"136,keyasint,omitempty"`
+	// Heard has the sites that have answered for this pin, and Cuts what they have added to it.
 	Heard []piece.Site `cbor:"130,keyasint,omitempty"`
-	// NoticesSeen is the revision of the newest delayed notice for which the job has dropped a provisional pin.
-	NoticesSeen int64 `cbor:"139,keyasint,omitempty"`
-	// NoticesDue is AwaitsNoticesTo of that pin, if the last attempt ended so.
-	NoticesDue int64 `cbor:"356,keyasint,omitempty"`
+	Cuts  []Cut        `cbor:"380,keyasint,omitempty"`
+	// Overtook has the sites for which the job has started again, and the position of each one's log then. The job
+	// may do without their later loads, so that a site which never stops replacing rows cannot keep it from running.
+	Overtook map[piece.Site]piece.Position `cbor:"381,keyasint,omitempty"`
 	// Clocks, Added and Owed are never written, and are only read from stored records; see HasOldPin and Saw.
 	Clocks map[piece.Site]time.Time `cbor:"133,keyasint,omitempty"`
 	Added  map[string][]Addition    `cbor:"134,keyasint,omitempty"`
 	Owed   map[string][]string      `cbor:"135,keyasint,omitempty"`
-	// Kept is the final pin of a job that waits since it has started again, and Outdated names the tables whose pinned versions will not do.
+	// Kept is the pin of a job that has started again after it was reported as running, and Outdated names the tables whose pinned versions will not do.
 	Kept     []tabledb.Pin `cbor:"131,keyasint,omitempty"`
 	Outdated []string      `cbor:"132,keyasint,omitempty"`
 	// Output is set once the job has finished.
@@ -175,9 +171,7 @@ type Job struct {
 	Histories piece.Histories `cbor:"290,keyasint,omitempty"`
 	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
-	// Rereads counts the attempts that began because of a site's answer or silence, and Relists those that began because
-	// converted rows were lost. Both count from the submission, or from a user's last retry.
-	Rereads int `cbor:"51,keyasint,omitempty"`
+	// Relists counts the attempts that began because converted rows were lost, since the submission or a user's last retry.
 	Relists int `cbor:"52,keyasint,omitempty"`
 	// MovedBy has, for a pinned table, the later version whose loads this attempt reads the pinned rows from; see moved_pin.go.
 	MovedBy map[string]int64 `cbor:"120,keyasint,omitempty"`
@@ -189,6 +183,8 @@ type Job struct {
 	Regions map[string]piece.Regions `cbor:"230,keyasint,omitempty"`
 
 	revision int64 // of the record that this was read from, while it waits
+
+	_ struct{} `retired:"51,61,137,139,356"`
 }
 
 // Output sums up what a job published.
@@ -244,8 +240,8 @@ func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []tabledb.Pin) (Job, 
 	if err := j.drivenBy(attempt, epoch); err != nil || j.State == Running {
 		return j, err
 	}
-	j.State, j.Pin, j.Awaited, j.revision = Running, pin, nil, 0
-	j.Provisional, j.Kept, j.Outdated = j.isProvisional(), nil, nil
+	j.State, j.Pin, j.revision = Running, pin, 0
+	j.Asking, j.Kept, j.Outdated = j.asksSites(), nil, nil
 	return j, nil
 }
 
@@ -273,7 +269,7 @@ func (j Job) Publish(attempt piece.Owner, epoch int64, out Output, at time.Time)
 		return j, fmt.Errorf("%w: job %s cannot publish before its input is pinned", core.ErrInvalid, j.ID)
 	}
 	j.State, j.Output, j.Ended = Finished, out, at
-	j.Provisional, j.FailedAhead = false, "" // a brief job has had no time to record its answers
+	j.Asking = false // a brief job has had no time to record its answers
 	return j, nil
 }
 
@@ -336,9 +332,9 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
 	j.Crashes, j.MovedBy, j.Kept, j.Outdated, j.Owed = nil, nil, nil, nil, nil
-	j.Awaited, j.Partial, j.Heard, j.Clocks, j.Added = nil, nil, nil, nil, nil
-	j.Provisional, j.FailedAhead, j.Spec = false, "", j.AsSubmitted()
-	j.Rereads, j.Relists, j.NoticesDue = 0, 0, 0
+	j.Cuts, j.Partial, j.Heard, j.Clocks, j.Added = nil, nil, nil, nil, nil
+	j.Asking, j.Spec = false, j.AsSubmitted()
+	j.Relists, j.Overtook = 0, nil
 	return j, nil
 }
 

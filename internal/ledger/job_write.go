@@ -47,7 +47,8 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 	}
 	if pin != nil {
 		job.State, job.Pin = Running, tabledb.PinsOf(tables)
-		job.Provisional = job.isProvisional()
+		job.Asking = job.asksSites()
+		job = job.withCutsNamed()
 		for _, tell := range ahead {
 			tell(job)
 		}
@@ -206,7 +207,7 @@ func (ls Lineages) Pin(ctx context.Context, attempt piece.Owner, epoch int64, ta
 		}
 		pinned.PinID, pinned.Partial = tabledb.Nonce(), partialOf(without, tables)
 		pinned.Regions, err = regionsOf(t, pinned.Pin)
-		return pinned, err
+		return pinned.withCutsNamed(), err
 	})
 }
 
@@ -224,12 +225,12 @@ func (l *Ledger) Claim(ctx context.Context, id tabledb.JobID, epoch int64, drive
 // ErrChanged if one of them, or a node that it went by, has been removed. The final status is kept for FinalStatus, and the job's name passes to this
 // output unless a newer job has it. The final status is the short form of the manifest's Detail.
 // A job that creates a table does so in the same write, or else comes back Failed. A slice's comes back Cancelled if it has lost a unit.
-// It also gives ErrChanged if ToldLate would list one of the undelayed tables, for any site.
-func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, undelayed ...string) (Job, error) {
-	return publish(ctx, l, attempt, epoch, m, finalStatus, nil, undelayed)
+// It records the answers of the job's sites as Hear does, which a brief job has had no time for.
+func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, answers ...Answers) (Job, error) {
+	return publish(ctx, l, attempt, epoch, m, finalStatus, nil, answers)
 }
 
-func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, w *tableWrite, undelayed []string) (Job, error) {
+func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m piece.Manifest, finalStatus []byte, w *tableWrite, answers []Answers) (Job, error) {
 	if err := m.Check(l.Sites()); err != nil {
 		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, core.ErrInvalid, err)
 	}
@@ -254,12 +255,11 @@ func publish(ctx context.Context, l *Ledger, attempt piece.Owner, epoch int64, m
 		return Job{}, err
 	}
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
-		j = j.withAccount(attempt, m.Account)
+		if j = j.withAccount(attempt, m.Account); j.State == Running {
+			j = j.hearing(answers...)
+		}
 		finished, err := j.Publish(attempt, epoch, out, l.Now())
 		if j.State == Running && err == nil {
-			if err := guardUndelayed(t, j, undelayed); err != nil {
-				return j, err
-			}
 			if reason, err := stricterRule(t, j); err != nil {
 				return j, err
 			} else if reason != "" {

@@ -12,31 +12,6 @@ import (
 
 // This file records what a job waited for, and what it ran without.
 
-// An AwaitedLoad is a load that was open when a job first looked at its input.
-type AwaitedLoad struct {
-	Table string      `cbor:"Table"`
-	Site  piece.Site  `cbor:"Site"`
-	ID    piece.Owner `cbor:"ID"`
-	Files piece.ID    `cbor:"Files"`
-	// Partitions are those of its partitions that the job may read.
-	Partitions []string `cbor:"Partitions"`
-
-	_ struct{} `retired:"Announced"`
-}
-
-// Await records the loads that a waiting attempt waits for, unless it has some
-// already. Its table cannot show later which loads those were, so without this
-// record the job's next driver would wait for other ones.
-func (l *Ledger) Await(ctx context.Context, attempt piece.Owner, epoch int64, loads []AwaitedLoad) (Job, error) {
-	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
-		err := j.drivenBy(attempt, epoch)
-		if err == nil && j.State == Waiting && len(j.Awaited) == 0 {
-			j.Awaited = loads
-		}
-		return j, err
-	})
-}
-
 // Warn adds to a waiting attempt's warnings those that have come since the job was submitted, and withdraws those that have become untrue.
 func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, warnings []string, untrue ...string) (Job, error) {
 	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
@@ -50,15 +25,19 @@ func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, war
 }
 
 // partialOf lists what a job runs without: what it goes without itself, and what
-// the jobs whose outputs it reads went without. It has one entry for a site and a
-// table, or a job that reads its own last run would gain some every night.
+// the jobs whose outputs it reads went without.
 func partialOf(own []tabledb.Shortfall, tables []tabledb.Table) []tabledb.Shortfall {
-	all := slices.Clone(own)
 	for _, table := range tables {
-		for _, s := range table.Partial {
-			if !slices.ContainsFunc(all, func(known tabledb.Shortfall) bool { return known.Table == s.Table && known.Site == s.Site }) {
-				all = append(all, tabledb.Shortfall{Table: s.Table, Site: s.Site, Why: s.Why})
-			}
+		own = withShortfalls(own, table.Partial)
+	}
+	return own
+}
+
+// withShortfalls keeps one entry for a site and a table, or a job that reads its own last run would gain some every night.
+func withShortfalls(all, more []tabledb.Shortfall) []tabledb.Shortfall {
+	for _, s := range more {
+		if !slices.ContainsFunc(all, func(known tabledb.Shortfall) bool { return known.Table == s.Table && known.Site == s.Site }) {
+			all = append(slices.Clip(all), tabledb.Shortfall{Table: s.Table, Site: s.Site, Why: s.Why})
 		}
 	}
 	return all

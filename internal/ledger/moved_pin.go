@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 )
@@ -61,6 +62,18 @@ func (l *Ledger) WithMoves(ctx context.Context, j Job) (Job, error) {
 	return j, nil
 }
 
+// LeavesOut reports whether the job reads none of a site's rows.
+func (j Job) LeavesOut(site piece.Site) bool {
+	return slices.ContainsFunc(j.Partial, func(s tabledb.Shortfall) bool { return s.LeftOut && s.Site == site })
+}
+
+// tailsIn has the grants of the sites whose tails the attempt reads. One that follows moved rows needs no site that is known to have added nothing.
+func (j Job) tailsIn(pin tabledb.Pin) tabledb.Grants {
+	return slices.DeleteFunc(pin.Grants(), func(g tabledb.Grant) bool {
+		return j.LeavesOut(g.Site) || j.MovedBy[pin.Table] != 0 && slices.Contains(j.Heard, g.Site) && j.CutAt(pin.Table, g.Site) == 0
+	})
+}
+
 func (l *Ledger) inputOf(ctx context.Context, j Job, pin tabledb.Pin) (tabledb.Table, error) {
 	if pin.Reading != nil {
 		return l.readingTable(ctx, pin)
@@ -69,14 +82,12 @@ func (l *Ledger) inputOf(ctx context.Context, j Job, pin tabledb.Pin) (tabledb.T
 		h, err := t.History(tabledb.TableID(pin.Table))
 		movedBy := j.MovedBy[pin.Table]
 		table := h.At(pin.Version)
-		table.Cutoff = pin.Cutoff
+		table.Cutoff, table.CutName, table.Grants = pin.Cutoff, pin.CutName, j.tailsIn(pin)
 		if need := max(pin.Version, movedBy); err == nil && h.Version < need {
 			err = fmt.Errorf("version %d of table %s: %w", need, pin.Table, core.ErrNotFound)
 		}
 		// A site that was left out stays so wherever its rows go, and does not hide those that it inherits.
-		isLeftOut := func(load tabledb.Load) bool {
-			return slices.ContainsFunc(j.Partial, func(s tabledb.Shortfall) bool { return s.LeftOut && s.Site == load.Site })
-		}
+		isLeftOut := func(load tabledb.Load) bool { return j.LeavesOut(load.Site) }
 		if slices.ContainsFunc(table.Loads, isLeftOut) {
 			table.Loads = slices.DeleteFunc(slices.Clone(table.Loads), isLeftOut)
 		}

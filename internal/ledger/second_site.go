@@ -16,7 +16,7 @@ import (
 
 // Reported is the job as users are told of it.
 func (j Job) Reported() Job {
-	if j.Provisional && j.State == Running {
+	if j.Asking && j.State == Running {
 		j.State = Waiting
 	}
 	if j.Unsettled {

@@ -73,7 +73,7 @@ type tableWrite struct {
 
 // Publish is Ledger.Publish for a job that HasSegments. The job comes back Failed, with the reason, if it has lost a race with another
 // statement. A compaction comes back Cancelled.
-func (s Segments) Publish(ctx context.Context, j Job, m piece.Manifest, finalStatus []byte, written Written, undelayed ...string) (_ Job, err error) {
+func (s Segments) Publish(ctx context.Context, j Job, m piece.Manifest, finalStatus []byte, written Written, answers ...Answers) (_ Job, err error) {
 	w, mode := &tableWrite{Written: written, columns: m.Columns}, Append
 	if j.Writes != nil {
 		mode = j.Writes.Mode
@@ -84,7 +84,7 @@ func (s Segments) Publish(ctx context.Context, j Job, m piece.Manifest, finalSta
 	if w.own, err = stageCommit(ctx, s.l, j.Attempt, mode, written.Edit); err != nil {
 		return Job{}, err
 	}
-	return publish(ctx, s.l, j.Attempt, j.Epoch, m, finalStatus, w, undelayed)
+	return publish(ctx, s.l, j.Attempt, j.Epoch, m, finalStatus, w, answers)
 }
 
 // stageFirst makes segments, without bounds, of a table that is just its creator's output. It gives nil for any other.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -57,7 +58,7 @@ func (w *world) checkRecord(was, now ledger.Job) {
 	switch {
 	case was.State == ledger.Finished:
 		w.violate("rule 5: %s had finished, and became %s", was.Name, now.State)
-	case was.Attempt == now.Attempt && was.Pin != nil && !slices.Equal(was.Pin, now.Pin):
+	case was.Attempt == now.Attempt && was.Pin != nil && !reflect.DeepEqual(was.Pin, now.Pin):
 		w.violate("rule 1: %s was pinned twice", was.Attempt)
 	}
 }

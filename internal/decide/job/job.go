@@ -58,9 +58,10 @@ type Config struct {
 	Atlas  *Atlas
 	// Pin names the write that pinned the input (ledger.Job.PinID).
 	Pin string
-	// Holders lists, by table, the sites that have pinned splits of it.
+	// Holders lists, by table, the sites that have pinned splits of it, or may have some in their logs.
 	Holders  map[string][]piece.Site
 	Versions map[string]int64 // of those tables
+	Cuts     map[string]order.Cut
 	Rank     piece.Rank
 	// Regions is as in ledger.Job. It only chooses the job's sites, since each stage says where its own rows may go.
 	Regions map[string]piece.Regions
@@ -141,7 +142,7 @@ type Driver struct {
 func New(c Config, now time.Duration) *Driver {
 	names, impossible := c.chooseSites()
 	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning(c.Pin), impossible: impossible}
-	d.rules = rules.New(rules.Config{Sites: names, Pin: c.Pin, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits, MakesSlice: c.MakesSlice}, now)
+	d.rules = rules.New(rules.Config{Sites: names, Pin: c.Pin, Holders: c.Holders, Versions: c.Versions, Cuts: c.Cuts, Limits: c.Limits, MakesSlice: c.MakesSlice}, now)
 	view := &d.rules.View
 	d.router = route.New(route.Config{
 		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Unasked: c.Unasked, Patient: c.Patient,

@@ -15,6 +15,8 @@ type Feed struct {
 	Pin string `cbor:",omitempty"`
 	// Versions has the pinned version of each table.
 	Versions map[string]int64
+	// Cuts has the tables of which sites may add unpublished loads. The pin fixes it, so the ID need not include it.
+	Cuts map[string]Cut `cbor:",omitempty"`
 	// Sites has, for each share, the site where its rows lie.
 	Sites   []piece.Site
 	Sources []Source `cbor:",omitempty"`
@@ -28,6 +30,12 @@ type Feed struct {
 	// Publish marks the last stage, whose parts are the job's output.
 	Publish bool
 	Limits  Limits `cbor:",omitzero"` // zero for the usual ones
+}
+
+// A Cut says which sites read their logs of a table as well as its pinned version. Each log has how far under the Name.
+type Cut struct {
+	Name  string
+	Sites []piece.Site
 }
 
 // ReadOnlyAt sets Unread to the sites that have a share for another reason than that they hold a table which the stage scans.

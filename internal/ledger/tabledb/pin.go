@@ -20,6 +20,10 @@ type Pin struct {
 	Reading *Reading `cbor:"3,keyasint"` // if the table is a job's output
 	// Cutoff is set if the job reads only up to the table's lowest watermark.
 	Cutoff piece.Cutoff `cbor:"4,keyasint,omitzero"`
+	// Published has, for each site with a grant, the position in its log up to which the version has its loads. The job reads on from there to a cut.
+	Published map[piece.Site]piece.Position `cbor:"15,keyasint,omitempty"`
+	// CutName is what the sites' logs have those cuts under. It stays when a new attempt reads the same input.
+	CutName string `cbor:"16,keyasint,omitempty"`
 }
 
 func (p Pin) Reads(output JobID) bool {

@@ -61,6 +61,7 @@ type Table struct {
 	ReadAt   int64        `cbor:"-" json:"-"` // the revision of the ledger, if it was read as the latest version
 	Kept     bool         `cbor:"-" json:"-"` // see KeptBy
 	Cutoff   piece.Cutoff `cbor:"-" json:"-"` // as a job has pinned it, or is about to
+	CutName  string       `cbor:"-" json:"-"` // as a job has pinned it
 }
 
 // A Declaration makes jobs wait for late input.
@@ -470,7 +471,7 @@ func (l Load) In(version int64) Load {
 
 func PinsOf(tables []Table) (pins []Pin) {
 	for _, t := range tables {
-		pins = append(pins, Pin{Table: t.Name, Version: t.Version, Reading: t.Reading, Cutoff: t.Cutoff})
+		pins = append(pins, Pin{Table: t.Name, Version: t.Version, Reading: t.Reading, Cutoff: t.Cutoff, Published: t.Grants.published(), CutName: t.CutName})
 	}
 	return pins
 }

@@ -225,7 +225,7 @@ func openLoadsAt(t Table, site piece.Site, dates period.Columns) (open []await.O
 	return open
 }
 
-// CutoffAt gives the cutoff by which a job reads the table only up to a watermark. It gives none if no row is that late.
+// CutoffAt gives the cutoff by which a job reads the table only up to a watermark. It gives none if no row is that late, and no site may have unpublished ones.
 func CutoffAt(t Table, mark time.Time) piece.Cutoff {
 	column, _ := watermarkColumn(t)
 	before := mark.UTC().Format(time.DateTime)
@@ -234,6 +234,9 @@ func CutoffAt(t Table, mark time.Time) piece.Cutoff {
 		mark, before = mark.Truncate(wholeDay), mark.UTC().Format(time.DateOnly)
 	case "TIMESTAMP WITH TIME ZONE":
 		before += "+00"
+	}
+	if len(t.Grants.Sites()) > 0 {
+		return piece.Cutoff{Column: column.Name, Before: before}
 	}
 	for i := range slices.Backward(t.Loads) {
 		stats := statsOf(&t.Loads[i], column.Name)

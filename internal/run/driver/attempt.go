@@ -15,6 +15,7 @@ import (
 	"braid/internal/base/fair"
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
+	"braid/internal/decide/order"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
@@ -121,9 +122,11 @@ func (a *attempt) prepare(recall bool) {
 	if !ok {
 		return
 	}
-	if !a.askSites(gate.running, tables) {
-		return
-	}
+	inquiry := a.inquire(gate.running, tables)
+	a.term.with(func() {
+		a.inquiry, a.attached = inquiry, attachedTables(tables)
+		a.setWaiting(wait{})
+	})
 	a.awaitBacklog()
 	defer gate.turnToPlan()()
 	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]tabledb.Table, error) { return gate.located(ctx, tables) })
@@ -172,23 +175,11 @@ func (a *attempt) prepare(recall bool) {
 	})
 }
 
-// askSites begins the inquiry. A job that has failed on a provisional pin waits for the answers. It reports false if the attempt ends first.
-func (a *attempt) askSites(running ledger.Job, tables []tabledb.Table) bool {
-	inquiry := a.inquire(running, tables)
-	a.term.with(func() {
-		a.inquiry, a.attached = inquiry, attachedTables(tables)
-		if a.setWaiting(wait{}); running.FailedAhead != "" {
-			a.notes.waitFor(a.term.now(), piece.Cause{Kind: piece.ForDark, Site: inquiry.look().awaited})
-		}
-	})
-	return running.FailedAhead == "" || inquiry.await(a.ctx)
-}
-
 func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*job.Config, error) {
 	j := a.record
 	c := &job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall, SolvesApartAbove: fewSites,
-		Pin: pin, Holders: holdersOf(tables), Versions: map[string]int64{},
+		Pin: pin, Holders: holdersOf(tables), Versions: map[string]int64{}, Cuts: map[string]order.Cut{},
 		Rank: rankOf(j),
 	}
 	if !j.Deadline.IsZero() {
@@ -196,6 +187,9 @@ func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*j
 	}
 	for _, table := range tables {
 		c.Versions[table.Name] = table.Version
+		if sites := table.Grants.Sites(); len(sites) > 0 {
+			c.Cuts[table.Name] = order.Cut{Name: table.CutName, Sites: sites}
+		}
 	}
 	return c, c.Place(j.Placement)
 }
@@ -203,7 +197,7 @@ func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*j
 func holdersOf(tables []tabledb.Table) map[string][]piece.Site {
 	holders := map[string][]piece.Site{}
 	for _, table := range tables {
-		for _, h := range table.Holdings() {
+		for _, h := range table.Shares() {
 			holders[table.Name] = append(holders[table.Name], h.Site)
 		}
 	}
@@ -215,7 +209,7 @@ func Query(spec ledger.Spec, tables []tabledb.Table) plan.Query {
 	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil, PartitionBy: spec.PartitionBy()}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns, Cutoff: t.Cutoff}
-		for _, h := range t.Holdings() {
+		for _, h := range t.Shares() {
 			table.Sites = append(table.Sites, plan.SiteStats{Site: h.Site, Rows: h.Rows, Bytes: h.Bytes, Stats: h.Stats})
 		}
 		q.Tables = append(q.Tables, table)
@@ -285,7 +279,8 @@ func (a *attempt) check() {
 		a.abandonIfStuck()
 		return
 	}
-	a.heldUp = a.heldUp || a.inquiry.look().inVain
+	asked := a.inquiry.look()
+	a.heldUp = a.heldUp || asked.inVain || asked.held.why != "" && asked.waited >= answerPatience
 	a.watchDeadline()
 	a.rereadIfDue()
 }
@@ -362,22 +357,19 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status, pu
 	if len(manifest.Detail) > mesh.MaxMessage/2 { // the manifest goes to each site in one message
 		manifest.Detail = nil
 	}
-	var write func(context.Context, []string) (ledger.Job, error)
+	var write func(context.Context, ledger.Answers) (ledger.Job, error)
 	if err == nil {
 		write, err = a.writer(manifest, finalStatus)
 	}
 	if errors.As(err, new(refusal)) {
 		a.fail(err.Error())
 		return
-	} else if err == nil && ctx.Err() != nil {
+	} else if err == nil && (ctx.Err() != nil || !a.inquiry.await(ctx)) {
 		err = errUnanswered
 	} else if err == nil {
-		err = a.inquiry.whenFinal(ctx, func(undelayed []string) error {
-			crash.BeforePublish.Reach()
-			defer crash.Published.Reach()
-			_, err := write(ctx, undelayed)
-			return err
-		})
+		crash.BeforePublish.Reach()
+		_, err = write(ctx, a.inquiry.answered())
+		crash.Published.Reach()
 	}
 	if errors.Is(err, errUnanswered) {
 		a.tell((*job.Driver).Unpublished)

@@ -2,7 +2,7 @@ package driver
 
 // This file has what a verdict is made from, and keeps a waiting job from making the same one twice.
 //
-// A verdict depends only on the job, its tables' outlines, their open loads, the states of some sites, and the planner's answers. It is
+// A verdict depends only on the job, its tables' outlines, the states of some sites, and the planner's answers. It is
 // made from copies of just those, and is used again only while they are equal. So a kept verdict is always the one that would be made afresh.
 
 import (
@@ -39,12 +39,9 @@ type Inspection struct {
 	sites siteView
 }
 
-// Judge finds the sites that are behind, and counts every open load as one to
-// wait for. All the tables must have columns.
+// Judge finds the sites that are behind, as far as the ledger shows. All the tables must have columns.
 func (in Inspection) Judge(ctx context.Context, tables []tabledb.Table) (MissingInput, error) {
-	var j judgement
-	v, err := j.renew(ctx, in, tables)
-	return v.withLoads(v.open, tables, j.sites.standing), err
+	return new(judgement).renew(ctx, in, tables)
 }
 
 // A siteView reads each site's state once, and remembers which it has read.
@@ -79,7 +76,7 @@ func (v siteView) holdsIn(later siteView) bool {
 	return true
 }
 
-// A judgement is one job's last verdict, without the open loads, and what that was made from.
+// A judgement is one job's last verdict, and what that was made from.
 type judgement struct {
 	verdict  MissingInput
 	outlines []*tabledb.Outline
@@ -96,10 +93,8 @@ const mostAnswers = 64
 // renew gives the verdict on the tables as they are. The inspection must always be the same.
 func (j *judgement) renew(ctx context.Context, in Inspection, tables []tabledb.Table) (MissingInput, error) {
 	var outlines []*tabledb.Outline
-	// Statistics choose between plans, but cannot change which rows matter. With them every load would need new answers.
-	query := Query(in.Spec, nil)
 	for _, table := range tables {
-		outlines, query.Tables = append(outlines, tabledb.OutlineOf(table)), append(query.Tables, plan.Table{Name: table.Name, Columns: table.Columns})
+		outlines = append(outlines, tabledb.OutlineOf(table))
 	}
 	var q questionnaire
 	v := j.verdict
@@ -110,26 +105,32 @@ func (j *judgement) renew(ctx context.Context, in Inspection, tables []tabledb.T
 		}
 		j.made, j.outlines = j.made+1, nil
 	}
-	var open []ledger.AwaitedLoad
-	for _, table := range tables {
-		if partitions := partitionsOf(table.Loading...); len(partitions) > 0 {
-			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) { open = append(open, openLoads(table, passed)...) })
-		}
+	if err := j.settle(ctx, in, tables, &q); err != nil {
+		return MissingInput{}, err
 	}
-	for len(q.asked) > 0 { // an answer may raise a further question
-		round := q
-		q = questionnaire{}
+	j.verdict, j.outlines, j.sites = v, outlines, in.sites
+	return v, nil
+}
+
+// settle has a questionnaire answered. An answer may add a further question to it.
+func (j *judgement) settle(ctx context.Context, in Inspection, tables []tabledb.Table, q *questionnaire) error {
+	// Statistics choose between plans, but cannot change which rows matter. With them every load would need new answers.
+	query := Query(in.Spec, nil)
+	for _, table := range tables {
+		query.Tables = append(query.Tables, plan.Table{Name: table.Name, Columns: table.Columns})
+	}
+	for len(q.asked) > 0 {
+		round := *q
+		*q = questionnaire{}
 		answers, err := j.answer(ctx, in.Pool, query, round.asked)
 		if err != nil {
-			return MissingInput{}, err
+			return err
 		}
 		for i, answer := range answers {
 			round.judges[i](answer)
 		}
 	}
-	j.verdict, j.outlines, j.sites = v, outlines, in.sites
-	v.open = open
-	return v, nil
+	return nil
 }
 
 func noMissingInput() MissingInput {

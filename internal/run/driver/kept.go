@@ -1,6 +1,6 @@
 package driver
 
-// This file keeps a job that has started again after its pin was final from losing rows that it had pinned, to a drop, a replacement or an expiry meanwhile.
+// This file keeps a job that has started again after it was reported as running from losing rows that it had pinned, to a drop, a replacement or an expiry meanwhile.
 
 import (
 	"context"
@@ -37,7 +37,7 @@ func (g *gate) keeping(ctx context.Context, latest []tabledb.Table) ([]tabledb.T
 		if table.Version != 0 && ledger.OlderThan(table, g.record) {
 			return nil, core.ErrChanged // it might lack rows only because it is older than the pin
 		}
-		if lacks, err := g.readsAny(ctx, first, first[i].Name, table.Lost(first[i])); err != nil {
+		if lacks, err := g.readsAny(ctx, first, first[i].Name, lostSince(first[i], table)); err != nil {
 			return nil, err
 		} else if !lacks && len(table.Columns) > 0 {
 			continue
@@ -48,6 +48,19 @@ func (g *gate) keeping(ctx context.Context, latest []tabledb.Table) ([]tabledb.T
 		}
 	}
 	return tables, nil
+}
+
+// lostSince is Table.Lost, which also counts the rows that the earlier pin may have had only in a tail.
+func lostSince(pinned, latest tabledb.Table) map[string][]string {
+	lost := latest.Lost(pinned)
+	if len(pinned.Grants) > 0 {
+		removed, all := latest.RemovedAfter(pinned.Version).Partitions()
+		if all {
+			removed = []string{""}
+		}
+		lost[""] = append(lost[""], removed...)
+	}
+	return lost
 }
 
 // readsAny reports whether the job may read any of a table's partitions. They are listed by column, or under "" for any column.

@@ -9,7 +9,6 @@ import (
 
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/source/origin"
@@ -100,8 +99,6 @@ type MissingInput struct {
 	delays  []delay
 	// outranked are the delays that another reason for the same site has displaced.
 	outranked []delay
-	// open are the loads under way that add to partitions which the job may read.
-	open []ledger.AwaitedLoad
 	// advice has a further remedy for some tables and sites that have not loaded.
 	advice map[tabledb.Shortfall]string
 	// retirement says how to stop waiting for some of those for good.
@@ -185,6 +182,7 @@ func (in Inspection) askAbout(q *questionnaire, v *MissingInput, outline *tabled
 		})
 	}
 	in.askAboutFailedLoads(q, v, outline)
+	in.noteDarkGrants(v, table)
 	if table.Watermark.Column != "" {
 		in.askAboutWatermarks(q, v, outline)
 	}

@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/plan"
@@ -31,8 +30,14 @@ func (in Inspection) askAboutFailedLoads(q *questionnaire, v *MissingInput, outl
 	}
 }
 
-// mostAwaited bounds the partitions of one load in a job's record. With more, the job waits for all of that load.
-const mostAwaited = 100
+// noteDarkGrants lets a job that may be partial do without a dark site whose only rows would be in its tail.
+func (in Inspection) noteDarkGrants(v *MissingInput, table tabledb.Table) {
+	for _, site := range table.Grants.Sites() {
+		if in.Spec.AllowPartial && !slices.ContainsFunc(table.Loads, func(l tabledb.Load) bool { return l.Site == site }) && !in.sites.state(site).reachable {
+			v.add(table, unreached, map[piece.Site][]string{site: {""}})
+		}
+	}
+}
 
 // among keeps the partitions that are in a sorted list.
 func among(partitions, sorted []string) []string {
@@ -99,73 +104,42 @@ func repayment(table string, site piece.Site, owing []tabledb.Owing, dates []str
 		"if the job still waits, or to do without its files, run `%s` there; ", site, owing[0], tabledb.ForgoCommand(table, owing[0].Loader, partitions...))
 }
 
-func openLoads(table tabledb.Table, passed plan.PartitionAnswer) (open []ledger.AwaitedLoad) {
-	reached := passedByAny(passed)
+// openLoads lists those of a table's open loads that add to some partitions.
+func openLoads(table tabledb.Table, reached []string) (open []sitelog.AwaitedLoad) {
 	for _, load := range table.Loading {
-		awaited := ledger.AwaitedLoad{Table: table.Name, Site: load.Site, ID: load.ID, Files: load.Files}
-		if awaited.Partitions = datesAmong(partitionsOf(load), reached); len(awaited.Partitions) > mostAwaited {
-			awaited.Partitions = []string{""}
-		}
-		if len(awaited.Partitions) > 0 {
-			open = append(open, awaited)
+		if len(among(partitionsOf(load), reached)) > 0 {
+			open = append(open, sitelog.AwaitedLoad{ID: load.ID, Files: load.Files})
 		}
 	}
 	return open
 }
 
-// brings reports whether a load is an awaited one, or another try at it.
-func brings(l tabledb.Load, awaited ledger.AwaitedLoad) bool {
-	return l.ID == awaited.ID || l.Repeats(awaited.ID, awaited.Files) && loadedAt(l) == awaited.Site
-}
-
-// onlyAwaited leaves out the open loads that withLoads would pass over, so that the planner is not asked about them.
-func onlyAwaited(tables []tabledb.Table, awaited []ledger.AwaitedLoad) []tabledb.Table {
-	tables = slices.Clone(tables)
-	for i, table := range tables {
-		if table.Watermark.Column != "" { // any open load may keep a site's watermark back
-			continue
+// noteOpenLoads holds the job for the awaited loads of a site that have not arrived. One has arrived once the site has committed the same
+// files, in that load or in another try at it, or has sealed its partitions. Other files, however much later, prove nothing.
+// One that has ended without arriving left a debt in the same write.
+func (v *MissingInput) noteOpenLoads(table tabledb.Table, site piece.Site, awaited []sitelog.AwaitedLoad, reached []string) {
+	brings := func(load sitelog.AwaitedLoad) func(tabledb.Load) bool {
+		return func(l tabledb.Load) bool {
+			return l.ID == load.ID || l.Repeats(load.ID, load.Files) && loadedAt(l) == site
 		}
-		tables[i].Loading = slices.DeleteFunc(slices.Clone(table.Loading), func(l tabledb.Load) bool {
-			return !slices.ContainsFunc(awaited, func(load ledger.AwaitedLoad) bool { return brings(l, load) || l.Announcement == load.ID })
-		})
 	}
-	return tables
-}
-
-// withLoads adds the awaited loads that have not arrived. One has arrived once
-// the site has committed the same files, in that load or in another try at it, or
-// has sealed its partitions. Other files, however much later, prove nothing.
-// One that has ended without arriving left a failure in the same write, which the verdict has already.
-// The load of a site that has been removed can never arrive, and nobody is left to give it up.
-func (v MissingInput) withLoads(awaited []ledger.AwaitedLoad, tables []tabledb.Table, standing func(piece.Site) mesh.Standing) MissingInput {
-	v.delays = slices.Clone(v.delays)
+	hasArrived := func(load sitelog.AwaitedLoad) bool { return slices.ContainsFunc(table.Loads, brings(load)) }
+	var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
 	for _, load := range awaited {
-		table := tables[slices.IndexFunc(tables, func(t tabledb.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
-		same := func(l tabledb.Load) bool { return brings(l, load) }
-		// A job that first looked during the search knows only the announcement, which leaves no failure once its real load has begun.
-		began := func(l tabledb.Load) bool {
-			return l.Announcement == load.ID && !slices.ContainsFunc(table.Loads, func(rerun tabledb.Load) bool { return rerun.Repeats(l.ID, l.Files) && loadedAt(rerun) == load.Site })
-		}
-		var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
-		for _, now := range v.open {
-			if slices.ContainsFunc(table.Loading, func(l tabledb.Load) bool { return l.ID == now.ID && (same(l) || began(l)) }) {
-				owed = append(owed, now.Partitions...)
+		for _, open := range table.Loading {
+			// A job that first looked during the search knows only the announcement, which leaves no debt once its real load has begun.
+			began := open.Announcement == load.ID && !hasArrived(sitelog.AwaitedLoad{ID: open.ID, Files: open.Files})
+			if (began || brings(load)(open)) && !hasArrived(load) {
+				owed = append(owed, datesAmong(partitionsOf(open), reached)...)
 			}
 		}
-		d := delay{table: table.Name, site: load.Site, lack: loading}
-		d.partitions = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owed))), table.SealedAt(load.Site))
-		if !table.Retention.Reopened { // or else the load brings them back
-			d.partitions = slices.DeleteFunc(d.partitions, table.OwedInVain())
-		}
-		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
-			continue
-		}
-		// What the load brings need not be told twice.
-		v.outranked = slices.Concat(v.outranked, slices.DeleteFunc(slices.Clone(v.delays), func(known delay) bool { return !known.sameSource(d) }))
-		v.delays = slices.DeleteFunc(v.delays, func(known delay) bool {
-			return known.sameSource(d) && (known.lack == unloaded || known.lack == d.lack) && slices.Equal(known.partitions, d.partitions)
-		})
+	}
+	d := delay{table: table.Name, site: site, lack: loading}
+	d.partitions = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owed))), table.SealedAt(site))
+	if !table.Retention.Reopened { // or else the load brings them back
+		d.partitions = slices.DeleteFunc(d.partitions, table.OwedInVain())
+	}
+	if len(d.partitions) > 0 {
 		v.delays = append(v.delays, d)
 	}
-	return v
 }

@@ -40,7 +40,6 @@ type gate struct {
 	// These are set at the first look, once the jobs and listings that it needs are there.
 	inspection Inspection
 	looked     bool
-	awaited    []ledger.AwaitedLoad
 	warned     *ledger.Job // the record, if this driver has changed its warnings
 
 	// members stands in for the mesh in tests.
@@ -190,7 +189,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []tabledb
 	v, err := g.judge(ctx, tables)
 	v.delays = g.listed.nameArchived(v.delays, tables)
 	if v.delays = append(dark, v.delays...); err == nil && len(v.delays) == 0 {
-		w.why, w.causes = g.settling.why(tables, time.Now()), MissingInput{delays: g.settling.late}.causes()
+		w.why, w.causes = g.settling.why(tables, time.Now(), func(d delay) activity { return askForActivity(ctx, g.term.Mesh, d.site, d.table) }), MissingInput{delays: g.settling.late}.causes()
 	}
 	if err != nil || len(v.delays) == 0 || g.record.AllowPartial {
 		return v.CutOff(tables), v.shortfalls(func(site piece.Site) bool {
@@ -210,7 +209,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []tabledb
 // and a job that keeps an earlier pin goes by more than these tables, so those go on looking.
 func (g *gate) see(tables []tabledb.Table) {
 	if len(attachedTables(tables))+len(g.record.Kept) == 0 {
-		g.sight = sightOf(tables, len(g.awaited) > 0)
+		g.sight = sightOf(tables)
 		g.sight.sites = siteView{seen: maps.Clone(g.judgement.sites.seen)}
 	}
 }
@@ -231,20 +230,16 @@ func (g *gate) byReach(tables []tabledb.Table) (reachable []tabledb.Table, dark 
 	return reachable, dark
 }
 
-// judge finds the sites that are behind. The first look fixes which loads the job
-// waits for, and which partitions are in the future, so that loads which never
-// stop cannot hold it.
+// judge finds the sites that are behind. The first look fixes which partitions are in the future, so that loads which never stop cannot hold it.
 func (g *gate) judge(ctx context.Context, tables []tabledb.Table) (_ MissingInput, err error) {
 	if slices.ContainsFunc(tables, func(t tabledb.Table) bool { return ledger.OlderThan(t, g.record) }) {
 		return MissingInput{}, core.ErrChanged // it might miss a load that began before the job
 	}
-	first := !g.looked
-	if first {
+	if !g.looked {
+		g.looked = true
 		// The later of two clocks, so that one which is behind does not put today in the future.
 		now := slices.MaxFunc([]time.Time{g.record.Now, g.term.Ledger.Latest()}, time.Time.Compare)
 		g.inspection = Inspection{Pool: g.term.Pool, Mesh: cmp.Or[Members](g.members, g.term.Mesh), Spec: g.record.Spec, Now: now, IsProgram: g.record.Program != (core.Blob{})}
-	} else {
-		tables = onlyAwaited(tables, g.awaited)
 	}
 	v, err := g.judgement.renew(ctx, g.inspection, tables)
 	if err != nil {
@@ -253,14 +248,7 @@ func (g *gate) judge(ctx context.Context, tables []tabledb.Table) (_ MissingInpu
 	if err := g.warn(ctx, v.expired); err != nil {
 		return MissingInput{}, err
 	}
-	if first {
-		if g.awaited, err = g.await(ctx, v.open); err != nil {
-			return MissingInput{}, err
-		}
-		g.looked = true
-	}
-	v = v.withLoads(g.awaited, tables, g.judgement.sites.standing)
-	v.delays = slices.DeleteFunc(v.delays, func(d delay) bool { // a kept version has passed the gate already
+	v.delays = slices.DeleteFunc(slices.Clone(v.delays), func(d delay) bool { // a kept version has passed the gate already
 		return slices.ContainsFunc(tables, func(t tabledb.Table) bool { return t.Name == d.table && t.IsKept() })
 	})
 	return v, nil
@@ -305,16 +293,6 @@ func (g *gate) warn(ctx context.Context, warnings []string, untrue ...string) er
 	return err
 }
 
-// await gives the loads to wait for: those that an earlier driver recorded, or else the open ones.
-func (g *gate) await(ctx context.Context, open []ledger.AwaitedLoad) ([]ledger.AwaitedLoad, error) {
-	j := g.record
-	if len(j.Awaited) > 0 || len(open) == 0 {
-		return j.Awaited, nil
-	}
-	j, err := g.term.Ledger.Await(ctx, j.Attempt, j.Epoch, open)
-	return j.Awaited, err
-}
-
 // relist has late sites list their files again when that is due.
 func (g *gate) relist(v MissingInput, tables []tabledb.Table) {
 	now := time.Now()
@@ -339,7 +317,7 @@ func (g *gate) readInput(ctx context.Context, from *ledger.Ledger) (tables []tab
 		var table tabledb.Table
 		if id, isOutput := g.record.Inputs[name]; isOutput {
 			if table, missing, err = g.readOutput(ctx, from, name, id); missing != "" {
-				g.sight = sightOf(tables, false)
+				g.sight = sightOf(tables)
 				g.sight.unfinished = id // if it has finished and its output cannot be read, the watcher ends each sleep
 			}
 		} else if table, err = from.Table(ctx, name); errors.Is(err, core.ErrNotFound) {

@@ -52,7 +52,7 @@ type rereading struct {
 
 func rereadingOf(tables []tabledb.Table) (r rereading) {
 	for _, table := range tables {
-		for _, h := range table.Holdings() {
+		for _, h := range table.Shares() {
 			if table.Version < 0 {
 				r.readAt = append(r.readAt, h.Site)
 			} else {
@@ -235,11 +235,38 @@ func (a *attempt) followMoves(j ledger.Job) (_ ledger.Job, differs, ok bool, err
 	loaded := j
 	loaded.Pin = slices.DeleteFunc(slices.Clone(j.Pin), func(p tabledb.Pin) bool { return p.Reading != nil })
 	tables, err := a.term.Ledger.Input(a.ctx, loaded)
+	if err != nil {
+		return j, false, false, err
+	}
+	if handed, err := handedOver(a.ctx, a.term.Ledger, j, tables, isAway); err != nil || len(handed) > 0 {
+		if err == nil {
+			a.startOver(ledger.Restart{Outdated: handed, Warning: fmt.Sprintf("job %s started again, since a drained site had handed over its newest rows of table %s", j.ID, handed[0])})
+		}
+		return j, false, false, err
+	}
 	sites := rereadingOf(tables).loadedAt
 	if i := slices.IndexFunc(sites, a.term.isRemoved); i >= 0 {
 		a.fail(fmt.Sprintf("its input has rows at site %s, which has been removed; do what `braid doctor` says, if anything, and then `braid retry %s`", sites[i], j.ID))
 	}
-	return j, !slices.Equal(sites, a.rereading.loadedAt), !slices.ContainsFunc(sites, isAway), err
+	return j, !slices.Equal(sites, a.rereading.loadedAt), !slices.ContainsFunc(sites, isAway), nil
+}
+
+// handedOver names the tables whose tails the job reads at a site that is away, and has since published them and given up its grant.
+// An heir has those rows, but only in a later version.
+func handedOver(ctx context.Context, book *ledger.Ledger, j ledger.Job, pinned []tabledb.Table, isAway func(piece.Site) bool) (tables []string, _ error) {
+	for _, table := range pinned {
+		for _, site := range slices.DeleteFunc(table.Grants.Sites(), func(s piece.Site) bool { return !isAway(s) }) {
+			latest, err := book.Table(ctx, table.Name)
+			if err != nil && !errors.Is(err, core.ErrNotFound) {
+				return nil, err
+			}
+			hasRows := slices.ContainsFunc(table.Loads, func(l tabledb.Load) bool { return l.Site == site })
+			if grant := latest.Grants.Of(site); !hasRows && grant.State == tabledb.GrantEnded && grant.Published >= j.CutAt(table.Name, site) {
+				tables = append(tables, table.Name)
+			}
+		}
+	}
+	return tables, nil
 }
 
 // A stock is what the sites of an output have of it just now.

@@ -235,15 +235,15 @@ func (a *attempt) ownScans(ctx context.Context) (scans []*piece.Scan, _ error) {
 }
 
 // writer gives the write that publishes a manifest. If a large output's census outlasts the sites' confirmation, the next try has it already.
-func (a *attempt) writer(m piece.Manifest, finalStatus []byte) (func(context.Context, []string) (ledger.Job, error), error) {
+func (a *attempt) writer(m piece.Manifest, finalStatus []byte) (func(context.Context, ledger.Answers) (ledger.Job, error), error) {
 	book, j := a.term.Ledger, a.record
 	if !j.HasSegments() {
-		return func(ctx context.Context, undelayed []string) (ledger.Job, error) {
-			return book.Publish(ctx, j.Attempt, j.Epoch, m, finalStatus, undelayed...)
+		return func(ctx context.Context, answers ledger.Answers) (ledger.Job, error) {
+			return book.Publish(ctx, j.Attempt, j.Epoch, m, finalStatus, answers)
 		}, nil
 	}
 	written, err := a.written(m)
-	return func(ctx context.Context, undelayed []string) (ledger.Job, error) {
-		return ledger.SegmentsOf(book).Publish(ctx, j, m, finalStatus, written, undelayed...)
+	return func(ctx context.Context, answers ledger.Answers) (ledger.Job, error) {
+		return ledger.SegmentsOf(book).Publish(ctx, j, m, finalStatus, written, answers)
 	}, err
 }

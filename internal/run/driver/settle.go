@@ -1,11 +1,14 @@
 package driver
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger/tabledb"
+	"braid/internal/mesh"
 )
 
 const (
@@ -19,8 +22,8 @@ const (
 // often loads a day in several commands, and the job has waited so long that a few more
 // seconds cost nothing. A seal ends the wait at once.
 type settling struct {
-	late         []delay // of the sites that the job has waited for
-	loads        int     // that those sites had at the last look
+	late         []delay        // of the sites that the job has waited for
+	newest       piece.Position // the sum of those sites' at the last look
 	began, quiet time.Time
 }
 
@@ -36,28 +39,51 @@ func (s *settling) note(v MissingInput) {
 }
 
 // why says which site may still be catching up, once none is behind. It is empty if the job may start.
-func (s *settling) why(tables []tabledb.Table, now time.Time) (why string) {
-	loads, open := 0, false
+func (s *settling) why(tables []tabledb.Table, now time.Time, ask func(delay) activity) (why string) {
+	newest, open := piece.Position(0), false
 	for _, d := range s.late {
 		table := tables[slices.IndexFunc(tables, func(t tabledb.Table) bool { return t.Name == d.table })]
 		if len(slices.DeleteFunc(slices.Clone(d.partitions), table.SealedAt(d.site))) == 0 {
 			continue
 		}
 		why = fmt.Sprintf("site %s was late with table %s, and is given a few seconds to load the rest", d.site, d.table)
-		for _, load := range slices.Concat(table.Loads, table.Loading) {
-			if load.Site == d.site {
-				loads, open = loads+1, open || load.Since == 0
-			}
-		}
+		at := ask(d)
+		newest, open = newest+at.Newest, open || at.Open
 	}
 	if s.began.IsZero() {
 		s.began, s.quiet = now, now
 	}
-	if open || loads != s.loads {
-		s.loads, s.quiet = loads, now
+	if open || newest != s.newest {
+		s.newest, s.quiet = newest, now
 	}
 	if now.Sub(s.quiet) >= quietFor || now.Sub(s.began) >= longestSettling {
 		return ""
 	}
 	return why
+}
+
+const activityMethod = "driver.Activity"
+
+// An activity is what a site's log shows of a table's loads. The ledger hears of most only a minute later.
+type activity struct {
+	// Newest is the position of the last load, and Open says that a load is under way.
+	Newest piece.Position
+	Open   bool
+}
+
+// askForActivity gives none for a site that does not answer. The job's cut waits for that site anyway.
+func askForActivity(ctx context.Context, m *mesh.Mesh, site piece.Site, table string) activity {
+	ctx, cancel := context.WithTimeout(ctx, quietFor)
+	defer cancel()
+	answer, _ := mesh.CallLead[string, activity](ctx, m, site, activityMethod, table)
+	return answer
+}
+
+func (c cutter) activity(ctx context.Context, table *string) (*activity, error) {
+	tail, err := c.book.Log.Read(ctx, tabledb.TableID(*table))
+	at := activity{Newest: tail.Gate.Trimmed, Open: len(tail.Open) > 0}
+	if len(tail.Loads) > 0 {
+		at.Newest = tail.Loads[len(tail.Loads)-1].Positions.Last
+	}
+	return &at, err
 }

@@ -80,6 +80,7 @@ func (a *attempt) configureSlice(recall bool) (config *job.Config, stage piece.S
 	if err != nil {
 		return nil, stage, err
 	}
+	tables[0].Grants = nil // a tail is in no slice
 	family, err := familyOf(a.ctx, book, series.Family, tables[0])
 	if err != nil {
 		return nil, stage, err

@@ -64,7 +64,7 @@ func (a *attempt) unanswered() wait {
 	if a.inquiry == nil {
 		return wait{}
 	}
-	return a.inquiry.look().wait(a.record)
+	return a.inquiry.look().wait()
 }
 
 const askMethod = "driver.Ask"

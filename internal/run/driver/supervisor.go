@@ -80,6 +80,7 @@ func NewSupervisor(c Config) *Supervisor {
 	o := &Supervisor{Config: c}
 	mesh.Serve(c.Mesh, askMethod, o.answer)
 	mesh.Serve(c.Mesh, aheadMethod, o.beginAhead)
+	cutter{c.Ledger, c.Pool, c.Mesh}.serve(c.Mesh)
 	return o
 }
 
@@ -99,6 +100,7 @@ func (o *Supervisor) Run(ctx context.Context) {
 	go t.endIfLooping(watching)
 	defer t.work.Wait()
 	t.work.Go(func() { o.Ledger.Follow(ctx, t.recorded) })
+	t.work.Go(func() { sweepCuts(ctx, o.Ledger) })
 	t.policy = followPolicy(ctx, o.Ledger, &t.work)
 	ticker := time.NewTicker(job.Tick)
 	defer ticker.Stop()

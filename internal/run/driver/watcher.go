@@ -32,22 +32,17 @@ type sight struct {
 type seenTable struct {
 	name    string
 	version int64
-	// outline is nil if any new version matters, as it does to a job that waits for an open load.
 	outline *tabledb.Outline
 }
 
 // sightOf leaves out the outputs of jobs, which do not change.
-func sightOf(tables []tabledb.Table, anyVersion bool) *sight {
+func sightOf(tables []tabledb.Table) *sight {
 	s := new(sight)
 	for _, table := range tables {
 		if table.IsOutput() {
 			continue
 		}
-		seen := seenTable{name: table.Name, version: table.Version}
-		if !anyVersion {
-			seen.outline = tabledb.OutlineOf(table)
-		}
-		s.tables = append(s.tables, seen)
+		s.tables = append(s.tables, seenTable{table.Name, table.Version, tabledb.OutlineOf(table)})
 	}
 	return s
 }
@@ -120,7 +115,7 @@ func outdated(ctx context.Context, t *term, sites siteView, sights []*sight) []*
 	reading.Wait()
 	differs := func(seen seenTable) bool {
 		now := tables[seen.name]
-		return now.version != seen.version && (seen.outline == nil || now.outline != seen.outline)
+		return now.version != seen.version && now.outline != seen.outline
 	}
 	now := t.Ledger.Now()
 	return slices.DeleteFunc(sights, func(s *sight) bool {

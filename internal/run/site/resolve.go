@@ -13,6 +13,7 @@ import (
 	"braid/internal/decide/lead"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
@@ -50,8 +51,11 @@ func (t *leadership) resolve(r lead.Resolve) {
 			return
 		}
 		// The driver shows this as what the job waits for, and applies the job's deadline.
-		missing := order.Missing{Table: unread, Unread: reportable(err, r.Feed.Stage, t.mesh.Self())}
-		t.with(func(l *lead.Lead) { l.Unlisted(r, missing) })
+		// It knows already of a load that the cut waits for.
+		if !errors.Is(err, sitelog.ErrAwaited) {
+			missing := order.Missing{Table: unread, Unread: reportable(err, r.Feed.Stage, t.mesh.Self())}
+			t.with(func(l *lead.Lead) { l.Unlisted(r, missing) })
+		}
 		if !t.worthAnotherTry(t.ctx, r.Attempt, err) {
 			return
 		}
@@ -67,13 +71,18 @@ func (t *leadership) worthAnotherTry(ctx context.Context, attempt piece.Owner, w
 	if ctx.Err() != nil {
 		return false
 	}
-	slog.Warn("look up a job's splits", "attempt", attempt, "err", why)
+	awaited := errors.Is(why, sitelog.ErrAwaited)
+	if !awaited {
+		slog.Warn("look up a job's splits", "attempt", attempt, "err", why)
+	}
 	asking, cancel := context.WithTimeout(ctx, lookUpLimit)
 	defer cancel()
 	if fate, err := t.ledger.Fate(asking, attempt); err == nil && fate.Life > ledger.Alive {
 		return false
 	}
-	ctxtime.Sleep(ctx, lookUpPause)
+	if !awaited {
+		ctxtime.Sleep(ctx, lookUpPause)
+	}
 	return ctx.Err() == nil
 }
 
@@ -106,7 +115,7 @@ func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) (bySide [][]p
 	return bySide, "", nil
 }
 
-// pinnedLoads lists this site's loads of a pinned table, as far as a feed scans them.
+// pinnedLoads lists this site's loads of a pinned table, as far as a feed scans them. It waits for the job's cut of the site's log.
 func (t *leadership) pinnedLoads(r lead.Resolve, name string, sliced []piece.Unit) (own []tabledb.Load, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, lookUpLimit)
 	defer cancel()
@@ -119,6 +128,10 @@ func (t *leadership) pinnedLoads(r lead.Resolve, name string, sliced []piece.Uni
 		if load.Site == t.mesh.Self().Site() {
 			own = append(own, load)
 		}
+	}
+	if cut := r.Feed.Cuts[name]; err == nil && slices.Contains(cut.Sites, t.mesh.Self().Site()) {
+		tail, err := sitelog.CutsOf(t.ledger.Log).Loads(ctx, sitelog.CutKey{TableID: tabledb.TableID(name), Name: cut.Name})
+		return append(own, tail...), err
 	}
 	return own, err
 }

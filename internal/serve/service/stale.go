@@ -89,6 +89,9 @@ func (st staleness) hasOtherRows(ctx context.Context, j ledger.Job, pin tabledb.
 	var added []piece.Split
 	seen := map[string]bool{}
 	for _, load := range now.Loads {
+		if j.ReadInTail(pin.Table, load) {
+			continue
+		}
 		for _, partition := range load.AddedSince(pin.Version) {
 			if split, timed := withTimes(partitionOnly(load, partition), load, now); timed || !seen[partition] {
 				seen[partition], added = true, append(added, split)

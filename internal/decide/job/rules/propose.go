@@ -39,7 +39,7 @@ func (j *Job) Feed(st *Stage, home func(*Group) int, choices ...Choice) error {
 			}
 		}
 	}
-	feed := &order.Feed{Stage: st.spec, Pin: j.config.Pin, Versions: j.config.Versions, Publish: st.output, Limits: j.config.Limits}
+	feed := &order.Feed{Stage: st.spec, Pin: j.config.Pin, Versions: j.config.Versions, Cuts: j.config.Cuts, Publish: st.output, Limits: j.config.Limits}
 	feed.Slices, feed.MakesSlice = reads, j.config.MakesSlice
 	for _, earlier := range st.sources {
 		source := order.Source{Stage: earlier.spec.ID, Layout: earlier.layout.ID}

@@ -65,6 +65,7 @@ type Config struct {
 	// Holders lists, by table, the sites that have pinned splits of it.
 	Holders  map[string][]piece.Site
 	Versions map[string]int64 // of those tables
+	Cuts     map[string]order.Cut
 	Limits   order.Limits
 	// MakesSlice is as in order.Feed.
 	MakesSlice bool

@@ -1,0 +1,158 @@
+package sitelog
+
+// This file records how far each job reads the log. A cut is made once, so every stage, lead and driver of a job reads the same loads (rule 1).
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
+)
+
+// cutPrefix is followed by a table's id and a pin's CutName.
+const cutPrefix = "cut/"
+
+// A Cut is one job's share of a table's log.
+type Cut struct {
+	// Attempt is the one that first asked for it.
+	Attempt piece.Owner `cbor:"1,keyasint"`
+	// Made says that the job reads the loads after one position, up to and with the other. Until then it waits.
+	Made  bool           `cbor:"2,keyasint,omitempty"`
+	After piece.Position `cbor:"3,keyasint,omitempty"`
+	End   piece.Position `cbor:"4,keyasint,omitempty"`
+	// Awaited were open when the job first asked. It waits for no later ones, so loads that never stop cannot hold it.
+	Awaited []AwaitedLoad `cbor:"5,keyasint,omitempty"`
+	// Owed says that it has waited for a debt.
+	Owed bool `cbor:"6,keyasint,omitempty"`
+	// Without has what a job that may be partial has not waited for.
+	Without []tabledb.Shortfall `cbor:"7,keyasint,omitempty"`
+
+	// Written is zero unless the log has it.
+	Written piece.Position `cbor:"-"`
+}
+
+// An AwaitedLoad is an open load, or a command's announcement.
+type AwaitedLoad struct {
+	ID    piece.Owner `cbor:"1,keyasint"`
+	Files piece.ID    `cbor:"2,keyasint,omitzero"`
+}
+
+// Exists reports whether the log has the cut, made or not.
+func (c Cut) Exists() bool { return c.Written != 0 }
+
+// A CutKey names a cut.
+type CutKey struct{ TableID, Name string }
+
+func (k CutKey) String() string { return cutPrefix + k.TableID + "/" + k.Name }
+
+// Cuts are those in one site's log.
+type Cuts struct{ log *Log }
+
+// CutsOf makes no request.
+func CutsOf(l *Log) Cuts { return Cuts{l} }
+
+// Read gives a cut, and the table's records at the same position. It shows every write that had ended before the call.
+func (c Cuts) Read(ctx context.Context, key CutKey) (cut Cut, tail tabledb.Tail, _ error) {
+	err := c.log.Change(ctx, key.TableID, func(t *tabledb.LogTxn) (err error) {
+		if tail, err = t.Tail(); err != nil {
+			return err
+		}
+		stored, err := t.Peek(key.String())
+		if cut = (Cut{}); err != nil || stored[0] == nil {
+			return err
+		}
+		cut.Written = piece.Position(stored[0].ModRevision)
+		return kv.Decode(stored[0].Value, &cut)
+	})
+	return cut, tail, err
+}
+
+// Write records a cut that Read gave and the caller has changed. It gives ErrChanged if somebody else may have written it since.
+func (c Cuts) Write(ctx context.Context, key CutKey, cut Cut) error {
+	revision, err := c.log.Log.Store.Create(ctx, func(t *kv.Txn) {
+		t.Guard(key.String(), int64(cut.Written))
+		t.Put(key.String(), cut)
+	})
+	if revision == 0 && err == nil {
+		return fmt.Errorf("%s has %w", key, core.ErrChanged)
+	}
+	return err
+}
+
+// These are the errors of Loads whose context has ended.
+var (
+	ErrAwaited = errors.New("the job waits for a load")
+	ErrNoCut   = errors.New("its log has yet to be asked for the job's cut, or has lost that")
+)
+
+// Loads waits until a cut has been made, and gives its loads.
+func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
+	for {
+		cut, tail, err := c.Read(ctx, key)
+		if err != nil {
+			return nil, err
+		} else if cut.Made {
+			return cut.loadsIn(tail)
+		}
+		if !c.log.Log.Store.Watch(ctx, key.String(), int64(tail.Position), func(*clientv3.Event) bool { return true }) {
+			ctxtime.Sleep(ctx, kv.RetryPause)
+		}
+		if ctx.Err() != nil && cut.Exists() {
+			return nil, ErrAwaited
+		} else if ctx.Err() != nil {
+			return nil, ErrNoCut
+		}
+	}
+}
+
+// HasLeft reports whether the log no longer has all the loads of a cut that has been made.
+func (c Cut) HasLeft(tail tabledb.Tail) bool { return c.End > c.After && tail.Gate.Trimmed > c.After }
+
+func (c Cut) loadsIn(tail tabledb.Tail) ([]tabledb.Load, error) {
+	if c.HasLeft(tail) {
+		return nil, errors.New("its log no longer has the job's newest loads")
+	}
+	loads := tail.After(c.After)
+	return slices.Clip(loads[:len(loads)-len(tail.After(max(c.End, c.After)))]), nil
+}
+
+// All gives the attempt of every cut.
+func (c Cuts) All(ctx context.Context) (map[CutKey]piece.Owner, error) {
+	return kv.View(ctx, c.log.Log.Store, func(t *kv.Txn) (map[CutKey]piece.Owner, error) {
+		records, err := t.List(cutPrefix)
+		all := map[CutKey]piece.Owner{}
+		for _, stored := range records {
+			var cut Cut
+			if err := kv.Decode(stored.Value, &cut); err != nil {
+				return nil, err
+			}
+			table, name, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), cutPrefix), "/")
+			all[CutKey{table, name}] = cut.Attempt
+		}
+		return all, err
+	})
+}
+
+// Delete is for cuts that no job can read any more.
+func (c Cuts) Delete(ctx context.Context, keys []CutKey) error {
+	for some := range slices.Chunk(keys, kv.RecordsPerRead) {
+		_, err := c.log.Log.Store.Create(ctx, func(t *kv.Txn) {
+			for _, key := range some {
+				t.Delete(key.String())
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
