@@ -17,7 +17,7 @@ var largeTypes = map[string]int{
 	"client.Client":                     71,
 	"internal/decide/await.Calendar":    55,
 	"internal/decide/lead.Lead":         51,
-	"internal/ledger.Ledger":            128,
+	"internal/ledger.Ledger":            126,
 	"internal/ledger.txn":               86,
 	"internal/ledger/tabledb.Ledger":    80,
 	"internal/ledger/tabledb.Table":     55,

@@ -327,7 +327,7 @@ func listNamedSince(ctx context.Context, l *Ledger, seen int64) (list []uint64, 
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	for ; seen < now.readAt && ctx.Err() == nil; ctxtime.Sleep(watching, kv.RewatchPause) {
-		if compacted := l.watchFrom(watching, "", &seen, func(e *clientv3.Event) {
+		if compacted := watchFrom(watching, l.Store, "", &seen, func(e *clientv3.Event) {
 			switch key := string(e.Kv.Key); {
 			case e.Type != mvccpb.PUT:
 			case strings.HasPrefix(key, tabledb.LoadPrefix):

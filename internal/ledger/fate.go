@@ -154,16 +154,34 @@ func findJobAndBackups(t *txn, id tabledb.JobID, backups *heldBackups) (j Job, f
 
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {
 	var needed tabledb.Load
-	fate, err := l.viewLife(ctx, func(t *txn, backups *heldBackups) (life Life, err error) {
+	var trace tabledb.Trace
+	isWhole := false
+	read := func(t *txn, backups *heldBackups) (life Life, err error) {
 		h, err := t.History(table)
 		if err != nil {
 			return Unknown, err
 		}
-		if needed, life, err = t.needed(h, id); err == nil && life > Alive {
+		record, _ := h.Load(id)
+		isWhole = record.ID != "" && !slices.ContainsFunc(record.Partitions, tabledb.Partition.HasEnded)
+		if needed, life, err = t.needed(h, id); life == Unknown && trace.Gone {
+			life = Dead
+		}
+		if err == nil && life > Alive {
 			*backups, err = readHeld(t)
 		}
 		return life, err
-	})
+	}
+	fate, err := l.viewLife(ctx, read)
+	// The site's log has a load before the ledger does, and a job may read it there after the ledger has dropped it.
+	// The ledger is read again after the log, so that a load which passes from the one to the other is seen in either.
+	if err == nil && !isWhole && l.Log != nil {
+		if trace, err = l.Log.TraceOf(ctx, table, id); err != nil || trace.Kept {
+			return Fate{Life: Alive}, err
+		}
+		after := l.Local()
+		after.Store.Floor = trace.Floor
+		fate, err = after.viewLife(ctx, read)
+	}
 	if err != nil || fate.Life != Kept {
 		return fate, err
 	}

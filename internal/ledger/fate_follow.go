@@ -5,6 +5,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -22,21 +23,69 @@ import (
 //
 // Like Collection.Follow, it does not hurry a node to another site's voter.
 func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), reset func()) {
+	var telling sync.Mutex
+	tell := func(owner piece.Owner) {
+		telling.Lock()
+		defer telling.Unlock()
+		changed(owner)
+	}
+	tellAll := func() {
+		telling.Lock()
+		defer telling.Unlock()
+		reset()
+	}
+	var logged sync.WaitGroup
+	defer logged.Wait()
+	if log := l.Log; log != nil {
+		soon, cancel := context.WithTimeout(ctx, time.Second) // jobs' files must not wait for a log that is down
+		from := revisionOf(soon, log.Log.Store)
+		cancel()
+		logged.Go(func() { followLogFates(ctx, log.Log.Store, from, tell, tellAll) })
+	}
 	l = l.Local()
 	l.Store.Idle = true
 	for ctx.Err() == nil {
-		from, err := view(ctx, l, func(t *txn) (int64, error) {
-			_, err := t.Peek(jobPrefix)
-			return t.Revision, err
-		})
-		if err != nil {
+		from := revisionOf(ctx, l.Store)
+		if from == 0 {
 			ctxtime.Sleep(ctx, kv.RewatchPause)
 			continue
 		}
 		l.noteTold(from)
-		reset()
-		l.watchFates(ctx, from, changed)
+		tellAll()
+		watchAll(ctx, l.Store, from, []string{jobPrefix, tabledb.LoadPrefix, tabledb.InterruptedPrefix}, func(e *clientv3.Event) {
+			l.noteTold(e.Kv.ModRevision)
+			for _, owner := range ownersOf(e) {
+				tell(owner)
+			}
+		})
 	}
+}
+
+// followLogFates is FollowFates for the site's log, where only a deletion can end an owner. It goes on from a revision, unless that is zero.
+func followLogFates(ctx context.Context, log kv.Store, from int64, changed func(piece.Owner), reset func()) {
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, kv.RewatchPause) {
+		if from == 0 {
+			if from = revisionOf(ctx, log); from == 0 {
+				continue
+			}
+			reset()
+		}
+		watchAll(ctx, log, from, []string{tabledb.LoadPrefix, tabledb.InterruptedPrefix, tabledb.BatchPrefix}, func(e *clientv3.Event) {
+			if e.Type == mvccpb.DELETE {
+				changed(piece.Owner(path.Base(string(e.Kv.Key))))
+			}
+		})
+		from = 0
+	}
+}
+
+// revisionOf gives zero if the store does not answer before the context ends.
+func revisionOf(ctx context.Context, store kv.Store) int64 {
+	revision, _ := kv.View(ctx, store, func(t *kv.Txn) (int64, error) {
+		_, err := t.Peek(jobPrefix) // any key will do
+		return t.Revision, err
+	})
+	return revision
 }
 
 func (l *Ledger) noteTold(revision int64) {
@@ -62,26 +111,15 @@ func (l *Ledger) viewLife(ctx context.Context, read func(*txn, *heldBackups) (Li
 	return view(ctx, l.current(), readFate)
 }
 
-// watchFates returns once it cannot go on where it left off, because that revision has been compacted.
-func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.Owner)) {
+// watchAll returns once it cannot go on where it left off, because that revision has been compacted.
+func watchAll(ctx context.Context, store kv.Store, from int64, prefixes []string, each func(*clientv3.Event)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var telling sync.Mutex
 	var watching sync.WaitGroup
-	for _, prefix := range []string{jobPrefix, tabledb.LoadPrefix, tabledb.InterruptedPrefix} {
+	for _, prefix := range prefixes {
 		watching.Go(func() {
 			defer cancel()
-			for seen := from; ctx.Err() == nil; {
-				if compacted := l.watchFrom(ctx, prefix, &seen, func(e *clientv3.Event) {
-					telling.Lock()
-					defer telling.Unlock()
-					l.noteTold(e.Kv.ModRevision)
-					for _, owner := range ownersOf(e) {
-						changed(owner)
-					}
-				}); compacted {
-					return
-				}
+			for seen := from; ctx.Err() == nil && !watchFrom(ctx, store, prefix, &seen, each); {
 				ctxtime.Sleep(ctx, kv.RewatchPause)
 			}
 		})
@@ -90,8 +128,8 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 }
 
 // watchFrom calls back for each change after a revision, which it keeps current, until the watch breaks.
-func (l *Ledger) watchFrom(ctx context.Context, prefix string, seen *int64, each func(*clientv3.Event)) (compacted bool) {
-	client, err := l.Store.Pick(ctx)
+func watchFrom(ctx context.Context, store kv.Store, prefix string, seen *int64, each func(*clientv3.Event)) (compacted bool) {
+	client, err := store.Pick(ctx)
 	if err != nil {
 		return false
 	}

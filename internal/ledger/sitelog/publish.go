@@ -52,6 +52,15 @@ func (p *Publisher) Read(ctx context.Context, table string) (s Standing, err err
 // Unpublished gives the loads that the ledger lacks.
 func (s Standing) Unpublished() []tabledb.Load { return s.Tail.After(s.Grant.Published) }
 
+// KeepsDropped reports whether the table has lost rows since the first load in the log was confirmed.
+func (s Standing) KeepsDropped() bool {
+	if len(s.Tail.Loads) == 0 {
+		return false
+	}
+	judged := s.Tail.Loads[0].Judged
+	return s.Table.DroppedAt > judged || len(s.Table.Latest().RemovedSince(judged)) > 0 || s.Table.Retention.Advanced > judged
+}
+
 // HasNews reports whether the ledger lacks a seal, a watermark or a change of the site's debts, or waits for the site to pause.
 func (s Standing) HasNews() bool {
 	isNew := func(e tabledb.Event) bool { return e.At > s.Grant.Published }

@@ -95,7 +95,10 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 	if n := len(w.marks); n == 0 || w.marks[n-1].Published < s.Grant.Published {
 		w.marks = append(w.marks, mark{s.Grant, time.Now()})
 	}
-	if time.Since(w.trimmed) < trimEvery || time.Since(w.marks[0].seen) < sitelog.PublishedWithin {
+	isRecent := func(m mark) bool { return time.Since(m.seen) < sitelog.PublishedWithin }
+	if s.KeepsDropped() { // their files stay for as long as the log has them
+		isRecent = func(mark) bool { return false }
+	} else if time.Since(w.trimmed) < trimEvery || isRecent(w.marks[0]) {
 		return nil
 	}
 	w.trimmed = time.Now()
@@ -103,7 +106,7 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 	if err != nil {
 		return err
 	}
-	n := slices.IndexFunc(w.marks, func(m mark) bool { return time.Since(m.seen) < sitelog.PublishedWithin || m.Published > oldest })
+	n := slices.IndexFunc(w.marks, func(m mark) bool { return isRecent(m) || m.Published > oldest })
 	if n < 0 {
 		n = len(w.marks)
 	} else if n == 0 {
