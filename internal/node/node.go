@@ -23,6 +23,7 @@ import (
 	"braid/internal/run/attach"
 	"braid/internal/run/compact"
 	"braid/internal/run/driver"
+	"braid/internal/run/publish"
 	"braid/internal/run/site"
 	"braid/internal/run/slicer"
 	"braid/internal/serve/auth"
@@ -120,7 +121,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, notices.Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
-		whileLeading(ctx, m, siteLog.Lead, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
+		whileLeading(ctx, m, siteLog.Lead, publish.Config{Ledger: book}.Run, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
@@ -102,7 +103,7 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 		return nil
 	}
 	w.trimmed = time.Now()
-	oldest, err := w.oldestRead(ctx, s)
+	oldest, err := ledger.OldestTail(ctx, w.Ledger, s.Tail.Name, s.Grant.Site)
 	if err != nil {
 		return err
 	}
@@ -114,9 +115,4 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 	}
 	w.marks = w.marks[n-1:]
 	return w.Ledger.Log.Publishing.Trim(ctx, w.table, w.marks[0].Grant)
-}
-
-// oldestRead is the position after which open jobs may read the log.
-func (w *worker) oldestRead(_ context.Context, s sitelog.Standing) (piece.Position, error) {
-	return s.Grant.Published, nil
 }
