@@ -68,6 +68,9 @@ const CallHeader = "Braid-Call"
 // BackupHeader is on the answer to Backup, and has the id that BackupSaved takes.
 const BackupHeader = "Braid-Backup"
 
+// BackupLacksHeader is on that answer too, once for each site whose newest loads the backup may lack.
+const BackupLacksHeader = "Braid-Backup-Lacks"
+
 // SinceHeader is on the error that turns a try back because another change may be newer. A client that still
 // wants its own sends the header's value with its next try. So a try that arrives after its client has given up undoes nothing.
 const SinceHeader = "Braid-Since"

@@ -46,6 +46,8 @@ type Options struct {
 	// LateSites, if set, is told when a job that Wait follows without progress comes
 	// to wait for a site's input. It is called from the goroutine that called Wait.
 	LateSites func(*api.JobStatus)
+	// BackupLacks, if set, is told of the sites that were out of reach for Backup, whose newest loads it may lack.
+	BackupLacks func(sites []string)
 }
 
 // A Client is safe for concurrent use.
@@ -53,6 +55,7 @@ type Client struct {
 	site      string
 	patience  time.Duration
 	lateSites func(*api.JobStatus)
+	lacks     func(sites []string)
 	transport *http.Transport
 	signed    http.RoundTripper
 	addresses []string
@@ -69,7 +72,7 @@ func New(p Profile, o Options) (*Client, error) {
 	if len(p.Addresses) == 0 {
 		return nil, errors.New("profile: addresses is empty; list some nodes as host:port")
 	}
-	c := &Client{site: p.Site, patience: o.Patience, lateSites: o.LateSites, transport: newTransport(authority, o)}
+	c := &Client{site: p.Site, patience: o.Patience, lateSites: o.LateSites, lacks: o.BackupLacks, transport: newTransport(authority, o)}
 	c.addresses, c.signed = p.Addresses, bearer{p.Token, c.transport}
 	signed := api.WithVersion(&http.Client{Transport: c.signed})
 	for _, address := range p.Addresses {

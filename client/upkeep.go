@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -42,9 +43,9 @@ func backUpOnce(ctx context.Context, c *Client, path string) (saved *api.File, a
 	defer os.Remove(file.Name())
 	defer file.Close()
 	before, _ := os.Stat(path) // nil if there is none
-	var id string
+	var header http.Header
 	err = c.try(ctx, c.patience, func(node api.BraidClient) (err error) {
-		saved, id, err = saveBackup(ctx, node, file)
+		saved, header, err = saveBackup(ctx, node, file)
 		return err
 	})
 	if err == nil {
@@ -59,7 +60,10 @@ func backUpOnce(ctx context.Context, c *Client, path string) (saved *api.File, a
 	if err := durable.Rename(file.Name(), path); err != nil {
 		return nil, false, err
 	}
-	if _, err = ask(ctx, c, api.BraidClient.BackupSaved, &api.BackupSavedRequest{Id: id}); connect.CodeOf(err) == connect.CodeNotFound {
+	if sites := header.Values(api.BackupLacksHeader); len(sites) > 0 && c.lacks != nil {
+		c.lacks(sites)
+	}
+	if _, err = ask(ctx, c, api.BraidClient.BackupSaved, &api.BackupSavedRequest{Id: header.Get(api.BackupHeader)}); connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, true, fmt.Errorf("%s may not be restored whole, since a later backup was saved first and only that holds its files", path)
 	} else if err != nil {
 		return saved, false, fmt.Errorf("%s is saved and can be restored, but the cluster may go on keeping the files of earlier backups too: %w", path, err)
@@ -67,20 +71,20 @@ func backUpOnce(ctx context.Context, c *Client, path string) (saved *api.File, a
 	return saved, false, nil
 }
 
-func saveBackup(ctx context.Context, node api.BraidClient, file io.WriterAt) (_ *api.File, id string, _ error) {
+func saveBackup(ctx context.Context, node api.BraidClient, file io.WriterAt) (*api.File, http.Header, error) {
 	stream, err := node.Backup(ctx, new(api.BackupRequest))
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	defer stream.Close()
 	sum, size := sha256.New(), int64(0)
 	for stream.Receive() {
 		n, err := file.WriteAt(stream.Msg().Data, size)
 		if err != nil {
-			return nil, "", err
+			return nil, nil, err
 		}
 		sum.Write(stream.Msg().Data)
 		size += int64(n)
 	}
-	return &api.File{Hash: sum.Sum(nil), Size: size}, stream.ResponseHeader().Get(api.BackupHeader), stream.Err()
+	return &api.File{Hash: sum.Sum(nil), Size: size}, stream.ResponseHeader(), stream.Err()
 }

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -28,4 +31,8 @@ See ` + "`braid policy --backups` and `braid restore`.",
 		}
 		return s.say(saved, "saved the ledger in %s (%s)", args[0], humanize.IBytes(uint64(saved.Size)))
 	})
+}
+
+func warnOfBackup(sites []string) {
+	fmt.Fprintf(os.Stderr, "braid: warning: the backup may lack the newest loads at %s, which did not answer; take another once that is back\n", strings.Join(sites, ", "))
 }

@@ -35,7 +35,7 @@ func withSession(cmd *cobra.Command, run func(context.Context, *session, []strin
 		if s.profile, err = client.ReadProfile(s.profilePath); err != nil {
 			return err
 		}
-		if s.Client, err = client.New(s.profile, client.Options{Patience: s.patience, LateSites: warnOfLateSites}); err != nil {
+		if s.Client, err = client.New(s.profile, client.Options{Patience: s.patience, LateSites: warnOfLateSites, BackupLacks: warnOfBackup}); err != nil {
 			return err
 		}
 		defer s.Close()

@@ -91,6 +91,13 @@ func (bs Backups) AboveForgotten(version int64) int64 { return int64(bs.l.Voters
 // NewBackupID names a backup that is about to be taken.
 func NewBackupID() piece.Owner { return piece.Owner(backupOwnerPrefix + tabledb.Nonce()) }
 
+// Gather comes before Take, since a backup has no site's log. It has the ledger take in all confirmed loads, and gives the sites that did not answer.
+func (bs Backups) Gather(ctx context.Context) (silent []piece.Site, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, beginPatience)
+	defer cancel()
+	return tabledb.Barriers{Ledger: &bs.l.TableDB}.Flush(ctx)
+}
+
 // Take writes a copy of the ledger, and holds the files that it names. The copy that snapshot writes
 // must have every write that ended before its call, and none that began after it wrote its first byte.
 func (bs Backups) Take(ctx context.Context, id piece.Owner, to io.Writer, snapshot func(context.Context, io.Writer) error) (err error) {

@@ -80,6 +80,8 @@ func (l *Ledger) LeavingNodes(ctx context.Context, site piece.Site) ([]piece.Nod
 // A Stake names the tables in which a site has something to lose.
 type Stake struct {
 	Rows, Attached, Loading []string
+	// Granted are those of which it may confirm loads by itself.
+	Granted []string
 	// Readers are the jobs that have pinned rows which the site alone has, and no table any more. ReadersInPlace are
 	// those whose rows are attached files, which no heir can take.
 	Readers, ReadersInPlace []tabledb.JobID
@@ -105,6 +107,9 @@ func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
 		}
 		if _, attached := table.Attachment(site); attached {
 			stake.Attached = append(stake.Attached, h.Name)
+		}
+		if slices.Contains(h.Grants.Sites(), site) {
+			stake.Granted = append(stake.Granted, h.Name)
 		}
 		// An announcement has no rows, and a draining site refuses the load that would bring them.
 		if slices.ContainsFunc(table.Loading, func(load tabledb.Load) bool { return there(load) && !load.Announces }) {
@@ -153,7 +158,7 @@ func UpdateIfEmpty[T any](ctx context.Context, l *Ledger, s core.Collection[T], 
 		if err != nil {
 			return err
 		}
-		if tables := slices.Concat(stake.Rows, stake.Attached, stake.Loading); len(tables) > 0 {
+		if tables := slices.Concat(stake.Rows, stake.Attached, stake.Loading, stake.Granted); len(tables) > 0 {
 			return fmt.Errorf("%w: site %s has gained rows or a load of table %s; run `braid drain %[2]s` again", core.ErrInvalid, site, tables[0])
 		} else if gain != checkedGain || len(stake.Readers)+len(stake.ReadersInPlace) > 0 {
 			return fmt.Errorf("what site %s holds has %w", site, core.ErrChanged)
@@ -173,15 +178,28 @@ type KeptLoad struct {
 	Open bool
 }
 
-// LoadsKeptAt includes the loads whose rows have been replaced or are only pinned, and leaves out
+// LoadsKeptHere includes the loads whose rows have been replaced or are only pinned, and leaves out
 // those of attached files, which can be made again. It fails if any table cannot be read.
-func (l *Ledger) LoadsKeptAt(ctx context.Context, site piece.Site) (loads []KeptLoad, err error) {
+func (l *Ledger) LoadsKeptHere(ctx context.Context) (loads []KeptLoad, err error) {
+	tails, err := l.Log.Tails(ctx) // first, since loads move from there to the ledger
+	if err != nil {
+		return nil, err
+	}
+	site, seen := l.Log.Site(), map[piece.Owner]bool{}
+	add := func(table string, load tabledb.Load) {
+		if load.Site == site && !load.Announces && !load.IsAttached() && !seen[load.ID] {
+			loads, seen[load.ID] = append(loads, KeptLoad{table, load.ID, load.Since == 0}), true
+		}
+	}
 	all, err := view(ctx, l, func(t *txn) ([]tabledb.History, error) { return t.PeekHistories(kv.PassOverNone) })
 	for _, h := range all {
 		for load := range h.All {
-			if load.Site == site && !load.Announces && !load.IsAttached() {
-				loads = append(loads, KeptLoad{h.Name, load.ID, load.Since == 0})
-			}
+			add(h.Name, load)
+		}
+	}
+	for _, tail := range tails {
+		for _, load := range slices.Concat(tail.Loads, tail.Open) {
+			add(tail.Name, load)
 		}
 	}
 	return loads, err
@@ -205,7 +223,7 @@ func (l *Ledger) ForgetSite(ctx context.Context, site piece.Site) error {
 	var forgetting errgroup.Group
 	forgetting.SetLimit(forgottenAtOnce)
 	for _, h := range all {
-		if !h.Names(site) {
+		if !h.Names(site) && !slices.Contains(h.Grants.Sites(), site) {
 			continue
 		}
 		forgetting.Go(func() (err error) {
@@ -260,6 +278,7 @@ func (t *txn) forgetSite(h tabledb.History, site piece.Site) (more bool) {
 			size += len(t.Writes[counted].ValueBytes())
 		}
 	}
+	h.Grants.Of(site).End(t.Txn, h.Id)
 	if _, attached := tabledb.AttachmentAt(h.Attachments, site); len(t.Writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
 		return false
 	}

@@ -96,7 +96,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	driving, slicing := newDriving(m, book, pool, leading)
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	manager, err := membership.Open(membership.Config{
-		Mesh: m, Ledger: book, Store: files, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: leading.Ship,
+		Mesh: m, Ledger: book, Store: files, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, LogSeats: siteLog.Standings, Ship: leading.Ship,
 	})
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	surveyor := survey.New(survey.Config{
 		Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings,
 		Programs: c.Programs, NoPrograms: whyNoPrograms(pool), Machine: machine, LostSigners: func(ctx context.Context) []piece.Node { return membership.LostSigners(ctx, manager) },
-		Lapsed: func() []piece.Node { return membership.Lapsed(manager) },
+		Lapsed: func() []piece.Node { return membership.Lapsed(manager) }, LogSeats: siteLog.Standings,
 	})
 	web.Register(m, gate, surveyor, c.Address)
 	driving.Bind = service.Register(service.Config{

@@ -66,6 +66,20 @@ type Store struct {
 	Floor int64
 	// Idle says that nobody waits for its reads.
 	Idle bool
+	// Unavailable, if set, takes the place of ErrUnavailable's words, for records that are not the ledger's.
+	Unavailable string
+}
+
+type reworded string
+
+func (r reworded) Error() string { return string(r) }
+func (reworded) Unwrap() error   { return ErrUnavailable }
+
+func (s Store) errUnavailable() error {
+	if s.Unavailable != "" {
+		return reworded(s.Unavailable)
+	}
+	return ErrUnavailable
 }
 
 // Pick returns a client of the best voter that is known.
@@ -100,7 +114,7 @@ func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Clien
 		}
 		slog.Debug("ledger: no answer", "err", err)
 		if ctxtime.Sleep(ctx, RetryPause); ctx.Err() != nil {
-			return fmt.Errorf("%w (%v): %w", ErrUnavailable, err, ctx.Err())
+			return fmt.Errorf("%w (%v): %w", s.errUnavailable(), err, ctx.Err())
 		}
 	}
 }

@@ -6,7 +6,9 @@ package sitelog
 
 import (
 	"context"
+	"maps"
 	"path"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -44,6 +46,15 @@ func (l *Log) Changes(ctx context.Context) (changed map[string]piece.Position, a
 		return piece.Position(t.Revision), nil
 	})
 	return changed, at, err
+}
+
+// Tails reads every table that the log has, in the order of their ids.
+func (l *Log) Tails(ctx context.Context) ([]tabledb.Tail, error) {
+	changed, _, err := l.Changes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return tabledb.InParallel(ctx, slices.Sorted(maps.Keys(changed)), l.Read)
 }
 
 // Follow tells of each write about a table after a position, or about any table if the id is empty.

@@ -191,6 +191,16 @@ func (bs Barriers) Flush(ctx context.Context, tables ...string) (silent []piece.
 
 // End publishes all of a site's loads, and ends its grants. Each later load there is written to the ledger, which can refuse it.
 func (bs Barriers) End(ctx context.Context, site piece.Site) error {
+	return bs.pauseAll(ctx, site, func(t *Txn, h History) { h.Grants.Of(site).End(t.Txn, h.Id) })
+}
+
+// Pause publishes all of a site's loads. Each later one is judged against a ledger that has every write from before the call.
+func (bs Barriers) Pause(ctx context.Context, site piece.Site) error {
+	return bs.pauseAll(ctx, site, func(*Txn, History) {})
+}
+
+// pauseAll makes a change of each table while a site has paused it.
+func (bs Barriers) pauseAll(ctx context.Context, site piece.Site, change func(*Txn, History)) error {
 	ids, err := bs.granted(ctx, nil)
 	if err != nil {
 		return err
@@ -201,7 +211,7 @@ func (bs Barriers) End(ctx context.Context, site piece.Site) error {
 			if err != nil {
 				return err
 			}
-			h.Grants.Of(site).End(t.Txn, id)
+			change(t, h)
 			return h.NeedPause(site)
 		})
 	})

@@ -21,16 +21,28 @@ const owedTablesNamed = 8
 // CheckOwesNothing is part of the write that removes a site, which guards the site's last gain.
 func CheckOwesNothing(t *Txn, site piece.Site) error {
 	all, err := t.PeekHistories(kv.PassOverNone)
-	var commands []string
+	var owing []string
 	for _, h := range all {
 		table := h.Latest()
 		// An open announcement may be of a loader that was killed. Otherwise it is about to be refused.
 		if len(table.Failures(site)) > 0 || slices.ContainsFunc(table.Loading, func(l Load) bool { return l.Site == site && len(l.Partitions) > 0 }) {
-			commands = append(commands, "`"+ForgoCommand(h.Name, "")+"`")
+			owing = append(owing, h.Name)
 		}
 	}
-	if err != nil || len(commands) == 0 {
+	if err != nil {
 		return err
+	}
+	return RefuseOwing(site, owing)
+}
+
+// RefuseOwing is the refusal to remove a site that may owe files to some tables, or nil if there are none.
+func RefuseOwing(site piece.Site, tables []string) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	var commands []string
+	for _, table := range tables {
+		commands = append(commands, "`"+ForgoCommand(table, "")+"`")
 	}
 	slices.Sort(commands)
 	return fmt.Errorf("%w: jobs wait for loads that have failed or not ended at site %s, and would go on without those files: load them at another site, and then run %s at %[2]s; "+

@@ -103,10 +103,12 @@ func (l *SiteLog) Close() { l.voter.Close() }
 
 // Store is this node's handle on the log's records. It connects when first used.
 // Revisions only rise, and the bits above the lowest 36 are the number of their epoch.
-func (l *SiteLog) Store() kv.Store { return kv.Store{Voters: l, Node: l.voter.mesh.Self} }
+func (l *SiteLog) Store() kv.Store { return l.storeOn(l) }
 
-func (l *SiteLog) unprepared() kv.Store {
-	return kv.Store{Voters: l.voter.finder, Node: l.voter.mesh.Self}
+func (l *SiteLog) unprepared() kv.Store { return l.storeOn(l.voter.finder) }
+
+func (l *SiteLog) storeOn(voters kv.Voters) kv.Store {
+	return kv.Store{Voters: voters, Node: l.voter.mesh.Self, Unavailable: fmt.Sprintf("the log of site %s did not answer; most of its voters must be up, and `braid doctor` names them", l.site())}
 }
 
 // Pick gives a client only of an epoch that has been prepared. A client never connects to another epoch's member.

@@ -2,7 +2,7 @@ package membership
 
 // This file makes sure that a site can do without one of its nodes. It runs at the site's lead.
 //
-// It goes by the ledger, which names every file that the site must keep. Those that the node says it has are read back from the
+// It goes by the ledger and the site's log, which name every file that the site must keep. Those that the node says it has are read back from the
 // nodes that stay. The lead's list would not do for that, since it lacks the copies that are set aside, and all of a node that has just lost its connection.
 // What a node that is down has is unknown, so then all of them are.
 
@@ -48,7 +48,7 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	loads, err := d.Ledger.LoadsKeptAt(ctx, here)
+	loads, err := d.Ledger.LoadsKeptHere(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists(t *testing.T) {
 				})
 			}
 			d, p := &Manager{Config: Config{Mesh: c.Mesh("a/0"), Ledger: book}}, parting{node: "a/1", staying: witnesses{"a/0": 1}}
-			loads, err := book.LoadsKeptAt(ctx, "a")
+			loads, err := book.LoadsKeptHere(ctx)
 			if len(loads) != 1 {
 				t.Fatalf("the loads are %v (%v)", loads, err)
 			}

@@ -14,7 +14,6 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/mesh"
-	"braid/internal/storage/outbox"
 )
 
 // A Name is a node's, or a whole site's.
@@ -154,7 +153,7 @@ func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
 		case len(unread) > 0:
 			return connect.NewError(connect.CodeAborted, fmt.Errorf("%s cannot go yet: %s", name, strings.Join(unread, "; ")))
 		}
-		if err := checkNoNotices(ctx, d.Mesh, name); err != nil {
+		if err := checkAllEnded(ctx, d.Mesh, name); err != nil {
 			return err
 		}
 	}
@@ -227,21 +226,6 @@ func (d *Manager) checkForce(ctx context.Context, name Name) error {
 		return d.checkDrain(ctx, name)
 	}
 	return d.checkKnown(ctx, name)
-}
-
-// checkNoNotices refuses a site that keeps a loader's notice which the ledger lacks, as that may tell of a failed load. A drained
-// site that is out of reach has usually been switched off, and is not waited for.
-func checkNoNotices(ctx context.Context, m *mesh.Mesh, name Name) error {
-	if !name.isSite() {
-		return nil
-	}
-	switch tables, err := outbox.Tables(ctx, m, name.site()); {
-	case len(tables) > 0:
-		return fmt.Errorf("site %s has yet to tell the ledger of loads of %v; see `braid doctor`", name, tables)
-	case err != nil && m.Reachable(name.site()):
-		return fmt.Errorf("ask site %s for the loads that it has not recorded: %w", name, err)
-	}
-	return nil
 }
 
 // A basis is what the ledger had before a removal was checked: the Count of the drain's status change, and the name's LastGain.

@@ -51,8 +51,8 @@ type Config struct {
 	Dir string
 	// AdminTokenHash is handed on to the nodes that join.
 	AdminTokenHash string
-	// Seats lists the ledger's members.
-	Seats func(context.Context) []voter.Standing
+	// Seats lists the ledger's members, and LogSeats those of this site's log.
+	Seats, LogSeats func(context.Context) []voter.Standing
 	// Ship sends a file from this site to another, and returns once it is synced there.
 	Ship func(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site, urgent bool) error
 }
@@ -63,6 +63,7 @@ type Manager struct {
 	authority     *pki.Authority // nil unless this node is a signer
 	strangers     *rate.Limiter
 	intake        *intake
+	log           *logKeeper
 	lapsed        lapsedNodes
 	fills         *semaphore.Weighted // turns to copy an inherited split inside the site
 	detours       *semaphore.Weighted // turns to send a split through other sites
@@ -81,6 +82,7 @@ func Open(config Config) (*Manager, error) {
 	d := &Manager{
 		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
 		intake:        newIntake(config.Mesh, config.Ledger),
+		log:           serveLog(config),
 		fills:         semaphore.NewWeighted(fillsAtOnce),
 		detours:       semaphore.NewWeighted(detoursAtOnce),
 		signers:       core.NewCollection[pki.Warrant](&config.Ledger.Local().Core, signerCollection),

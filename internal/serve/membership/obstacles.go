@@ -73,6 +73,9 @@ func (d *Manager) siteObstacles(ctx context.Context, q inquiry) (found, unread n
 	if err != nil {
 		return nil, nil, err
 	}
+	open, unasked := askUnended(ctx, d.Mesh, leaving)
+	found.addIf(unasked != nil, "%v", unasked)
+	stake.Loading = append(stake.Loading, open.Loading...)
 	found = append(found, inputObstacles(stake, leaving, drained.Heir)...)
 	if len(stake.Rows)+len(stake.Readers) > 0 && drained.Heir != "" {
 		found.addIf(!d.Mesh.Reachable(drained.Heir), "no link leads to its heir, %s: bring that site back, or name another with `braid drain %s --to SITE`", drained.Heir, leaving)
@@ -100,6 +103,7 @@ func inputObstacles(stake ledger.Stake, leaving, heir piece.Site) (found notes) 
 	for _, table := range stake.Attached {
 		found.addIf(true, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table, leaving)
 	}
+	found.addIf(len(stake.Granted) > 0, "it may have loads of %v that it has yet to report: if it is down, start it", stake.Granted)
 	found.addIf(len(stake.Loading) > 0, "a load there has not ended")
 	found.addIf(len(stake.Readers) > 0 && heir != "", "rows that have been dropped or replaced, and that jobs %v have pinned, are still to be moved to %s: "+
 		"if the site is down or has lost them, start each job again without them with `braid retry JOB`", stake.Readers, heir)
@@ -113,6 +117,9 @@ func inputObstacles(stake ledger.Stake, leaving, heir piece.Site) (found notes) 
 // nodeObstacles has nothing read until the lead's own counts show no obstacle.
 func (d *Manager) nodeObstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
 	if found = d.listedObstacles(ctx, piece.Node(q.Name)); len(found) > 0 {
+		return found, nil, nil
+	}
+	if found = logObstacles(ctx, d.Mesh, q); len(found) > 0 {
 		return found, nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit+proofWait/2)

@@ -36,6 +36,7 @@ func (d *Manager) Lead(ctx context.Context) {
 	defer duties.Wait()
 	recorded := make(chan struct{}, 1)
 	duties.Go(func() { d.handOver(ctx) })
+	duties.Go(func() { d.log.endGrants(ctx) })
 	duties.Go(func() { keepReconciled(ctx, d, recorded) })
 	begun := map[string]bool{}
 	d.statusChanges.Follow(ctx, func(all map[string]statusChange) {

@@ -106,7 +106,13 @@ func (s *Service) Backup(ctx context.Context, _ *api.BackupRequest, stream *conn
 	chunks := bufio.NewWriterSize(chunker{stream}, api.ChunkSize)
 	id := ledger.NewBackupID()
 	stream.ResponseHeader().Set(api.BackupHeader, string(id))
-	err := ledger.BackupsOf(s.Ledger).Take(ctx, id, chunks, s.BackUp)
+	silent, err := ledger.BackupsOf(s.Ledger).Gather(ctx)
+	for _, site := range silent {
+		stream.ResponseHeader().Add(api.BackupLacksHeader, string(site))
+	}
+	if err == nil {
+		err = ledger.BackupsOf(s.Ledger).Take(ctx, id, chunks, s.BackUp)
+	}
 	if err == nil {
 		err = chunks.Flush()
 	}

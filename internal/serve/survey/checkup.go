@@ -16,6 +16,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
+	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/run/site"
 	"braid/internal/run/wan"
@@ -125,11 +126,13 @@ type Checkup struct {
 	Uncounted string
 	// Forged says that it is because of a load that the site did not sign.
 	Forged bool
+	// Log has the members of the site's log.
+	Log []voter.Standing
 }
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, lead piece.Node, maxAge time.Duration) Checkup {
 	m := s.checkups.of(lead)
-	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.Short+last.Lacks+last.BackupLacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Aside)+len(last.Mismatched) > 0 {
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.logAils() || last.Short+last.Lacks+last.BackupLacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Aside)+len(last.Mismatched) > 0 {
 		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
 	}
 	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
@@ -166,6 +169,8 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	go func() { walls <- s.findWalls(ctx, s.Mesh.Gateways(here)) }()
 	aside := make(chan map[piece.Node]string)
 	go func() { aside <- s.findAside(ctx, view.Absent) }()
+	log := make(chan []voter.Standing)
+	go func() { log <- s.LogSeats(ctx) }()
 	var nodes []piece.Node
 	for _, n := range view.Nodes {
 		nodes = append(nodes, n.Node)
@@ -177,7 +182,7 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		}
 	}
 	more := s.findWalls(ctx, shutIn)
-	c.Walls, c.Aside = <-walls, <-aside
+	c.Walls, c.Aside, c.Log = <-walls, <-aside, <-log
 	maps.Copy(c.Walls, more)
 	c.Mismatched = mesh.MergeMismatches(c.Mismatched, s.Mesh.Versions().Mismatched()) // findAside has just called every absent node
 	// A node that came back with an empty disk shows no loss until the audits have ended, which at a small site is soon.

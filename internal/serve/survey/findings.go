@@ -195,7 +195,10 @@ func (p Picture) checkQuorum(tell tell) string {
 	case p.Unread != "":
 		tell(Failure, "read this node's log, and try another node", "%s cannot read the ledger: %s", p.Node, p.Unread)
 	}
-	return fmt.Sprintf("%d of %d voters of the ledger serve, and it can lose %d", serving, voters, spare)
+	for _, s := range p.lit() {
+		s.tellLog(tell)
+	}
+	return fmt.Sprintf("%d of %d voters of the ledger serve, and it can lose %d; each site in reach has its log", serving, voters, spare)
 }
 
 func (p Picture) checkLedger(tell tell) string {
