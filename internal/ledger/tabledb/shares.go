@@ -28,8 +28,8 @@ func (p Pin) Grants() (all Grants) {
 	return all
 }
 
-// Shares is Holdings with an empty one for each site whose rows may all be in its tail. A job reads the table at just these sites.
-func (t Table) Shares() []Holding {
+// SharesOf is Holdings with an empty one for each site whose rows may all be in its tail. A job reads the table at just these sites.
+func SharesOf(t Table) []Holding {
 	shares := t.Holdings()
 	for _, site := range t.Grants.Sites() {
 		if i, found := slices.BinarySearchFunc(shares, site, func(h Holding, site piece.Site) int { return cmp.Compare(h.Site, site) }); !found {
@@ -40,7 +40,7 @@ func (t Table) Shares() []Holding {
 }
 
 // WithTail is the table as it would be if some of a site's loads had been published in its next version.
-func (t Table) WithTail(tail []Load) Table {
+func WithTail(t Table, tail []Load) Table {
 	t.Loads, t.Version, t.ReadAt, t.outlined = slices.Concat(t.Loads, tail), t.Version+1, 0, nil
 	for i := range tail {
 		t.Loads[len(t.Loads)-1-i].Since = t.Version
@@ -49,7 +49,7 @@ func (t Table) WithTail(tail []Load) Table {
 }
 
 // PartitionsLoadedAt has the partitions in which a site has loaded rows, wherever those lie by now.
-func (t Table) PartitionsLoadedAt(site piece.Site) map[string]bool {
+func PartitionsLoadedAt(t Table, site piece.Site) map[string]bool {
 	names := map[string]bool{}
 	for _, load := range typicalLoads(t) {
 		for _, p := range load.Partitions {
@@ -62,18 +62,18 @@ func (t Table) PartitionsLoadedAt(site piece.Site) map[string]bool {
 }
 
 // RemovedAfter is RemovedSince, with the removals of rows that the version lacked, and so may have had in a tail.
-func (t Table) RemovedAfter(version int64) Removals {
+func RemovedAfter(t Table, version int64) Removals {
 	return slices.DeleteFunc(slices.Clone(t.removals), func(r Removal) bool { return r.Version <= version })
 }
 
 // OnlyGrewSince reports whether the table has the columns of an earlier version, and has had no rows dropped or expired since.
-func (t Table) OnlyGrewSince(version int64) bool {
-	return len(t.Shapes) > 0 && t.Shapes[len(t.Shapes)-1].Since <= version && len(t.RemovedAfter(version)) == 0
+func OnlyGrewSince(t Table, version int64) bool {
+	return len(t.Shapes) > 0 && t.Shapes[len(t.Shapes)-1].Since <= version && len(RemovedAfter(t, version)) == 0
 }
 
 // HasUnloggedChange reports whether a site has changed its rows since a version in a way that no tail shows: by its first load, a
 // replacement, a revert, a heal, or a load with other columns.
-func (t Table) HasUnloggedChange(site piece.Site, version int64) bool {
+func HasUnloggedChange(t Table, site piece.Site, version int64) bool {
 	return slices.ContainsFunc(recentLoads(t, version), func(l Load) bool {
 		isNew := l.Since > version && (l.Healed || l.Positions == Positions{} && l.FirstVersion() > version)
 		return l.Site == site && !l.IsAttached() && (isNew || slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Since > version }))

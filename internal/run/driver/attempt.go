@@ -197,7 +197,7 @@ func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*j
 func holdersOf(tables []tabledb.Table) map[string][]piece.Site {
 	holders := map[string][]piece.Site{}
 	for _, table := range tables {
-		for _, h := range table.Shares() {
+		for _, h := range tabledb.SharesOf(table) {
 			holders[table.Name] = append(holders[table.Name], h.Site)
 		}
 	}
@@ -209,7 +209,7 @@ func Query(spec ledger.Spec, tables []tabledb.Table) plan.Query {
 	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil, PartitionBy: spec.PartitionBy()}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns, Cutoff: t.Cutoff}
-		for _, h := range t.Shares() {
+		for _, h := range tabledb.SharesOf(t) {
 			table.Sites = append(table.Sites, plan.SiteStats{Site: h.Site, Rows: h.Rows, Bytes: h.Bytes, Stats: h.Stats})
 		}
 		q.Tables = append(q.Tables, table)

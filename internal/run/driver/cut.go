@@ -280,7 +280,7 @@ func (c *cutting) findLacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	table = table.WithTail(c.tail.Loads)
+	table = tabledb.WithTail(table, c.tail.Loads)
 	table.Loading, table.FailedLoads = c.tail.Open, []tabledb.FailedLoad{c.tail.Owed}
 	table.FailedLoads[0].Site, table.FailedLoads[0].Since = c.site, table.Version
 	failed, asked := table.OpenFailedLoads(), partitionsOf(table.Loading...)
@@ -318,8 +318,8 @@ func (c *cutting) findEnd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fitting, overtaken := loads, latest.HasUnloggedChange(c.site, c.pin.Version)
-	if i := slices.IndexFunc(loads, func(l tabledb.Load) bool { return l.Judged > c.pin.Version }); i >= 0 && (overtaken || !latest.OnlyGrewSince(c.pin.Version)) {
+	fitting, overtaken := loads, tabledb.HasUnloggedChange(latest, c.site, c.pin.Version)
+	if i := slices.IndexFunc(loads, func(l tabledb.Load) bool { return l.Judged > c.pin.Version }); i >= 0 && (overtaken || !tabledb.OnlyGrewSince(latest, c.pin.Version)) {
 		fitting = loads[:i] // or the job might read both a dropped file and its second load
 	}
 	fitting, outweighs, err := c.passingTheGate(ctx, fitting)
@@ -347,7 +347,7 @@ func (c *cutting) passingTheGate(ctx context.Context, loads []tabledb.Load) (_ [
 	if err != nil {
 		return nil, false, err
 	}
-	pinned, known := tables[0], tables[0].PartitionsLoadedAt(c.site)
+	pinned, known := tables[0], tabledb.PartitionsLoadedAt(tables[0], c.site)
 	first := slices.IndexFunc(loads, func(l tabledb.Load) bool {
 		return slices.ContainsFunc(l.Partitions, func(p tabledb.Partition) bool { return p.Rows > 0 && !known[p.Name] })
 	})
@@ -359,7 +359,7 @@ func (c *cutting) passingTheGate(ctx context.Context, loads []tabledb.Load) (_ [
 	if err != nil {
 		return nil, false, err
 	}
-	tables[0] = tables[0].WithTail(loads)
+	tables[0] = tabledb.WithTail(tables[0], loads)
 	with, err := c.judgement.renew(ctx, in, tables)
 	if with.addsTo(before) {
 		loads = loads[:first]

@@ -54,7 +54,7 @@ func (g *gate) keeping(ctx context.Context, latest []tabledb.Table) ([]tabledb.T
 func lostSince(pinned, latest tabledb.Table) map[string][]string {
 	lost := latest.Lost(pinned)
 	if len(pinned.Grants) > 0 {
-		removed, all := latest.RemovedAfter(pinned.Version).Partitions()
+		removed, all := tabledb.RemovedAfter(latest, pinned.Version).Partitions()
 		if all {
 			removed = []string{""}
 		}

@@ -52,7 +52,7 @@ type rereading struct {
 
 func rereadingOf(tables []tabledb.Table) (r rereading) {
 	for _, table := range tables {
-		for _, h := range table.Shares() {
+		for _, h := range tabledb.SharesOf(table) {
 			if table.Version < 0 {
 				r.readAt = append(r.readAt, h.Site)
 			} else {
