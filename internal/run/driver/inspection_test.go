@@ -35,18 +35,23 @@ func daysAgo(days int) string { return time.Now().UTC().AddDate(0, 0, -days).For
 type diary struct {
 	night
 	files int
-	books map[piece.Site]*ledger.Ledger // which sign their sites' loads
 }
 
 func (d *diary) begin(site piece.Site, partition string) (tabledb.Loading, error) {
 	d.files++
-	return d.Ledger.BeginLoad(d.Context(), "logs", piece.Node(site+"/0"), tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(d.files), Partition: partition}}})
+	return d.books[site].Log.BeginLoad(d.Context(), "logs", piece.Node(site+"/0"), tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(d.files), Partition: partition}}})
 }
 
+// commit also publishes the load.
 func (d *diary) commit(begun tabledb.Loading, rows int64) error {
+	defer d.flush(begun.Site, "logs")
+	return d.confirm(begun, rows)
+}
+
+func (d *diary) confirm(begun tabledb.Loading, rows int64) error {
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256([]byte(begun.ID)), Size: 1}, Rows: rows, Partition: begun.Sources[0].Partition}
 	columns := []piece.Column{{Name: "day", Type: "DATE"}, {Name: "hour", Type: "INTEGER"}, {Name: "v", Type: "INTEGER"}}
-	_, err := d.books[begun.Site].CommitLoad(d.Context(), begun, columns, []piece.Split{split}[:rows])
+	_, err := d.books[begun.Site].Log.CommitLoad(d.Context(), begun, columns, []piece.Split{split}[:rows])
 	return err
 }
 
@@ -56,10 +61,7 @@ func (d *diary) add(site piece.Site, back, hour int) {
 
 // newDiary has three days at each site, and site c is late with yesterday.
 func newDiary(t *testing.T) *diary {
-	d := &diary{night: newNight(t, "b/0", "c/0"), books: map[piece.Site]*ledger.Ledger{}}
-	for _, node := range []piece.Node{"a/0", "b/0", "c/0"} {
-		d.books[node.Site()] = ledgertest.Open(d.etcd, d.cluster.Mesh(node).Identity(), new(ledgertest.Disks).At(node.Site()), 1)
-	}
+	d := &diary{night: newNight(t, "b/0", "c/0")}
 	for back := 4; back > 1; back-- {
 		d.add("a", back-1, 0)
 		d.add("b", back-1, 0)
@@ -73,7 +75,7 @@ func (d *diary) table() tabledb.Table { return sure(d.Ledger.Table(d.Context(), 
 // unshared copies a table without its index, and so has every load judged, and no outline used again.
 func unshared(t tabledb.Table) tabledb.Table {
 	return tabledb.Table{
-		Name: t.Name, Columns: t.Columns, Declaration: t.Declaration, Loads: slices.Clone(t.Loads), Loading: t.Loading, Seals: t.Seals,
+		Name: t.Name, Columns: t.Columns, Declaration: t.Declaration, Loads: slices.Clone(t.Loads), Grants: t.Grants, Seals: t.Seals,
 		LastDropped: t.LastDropped, Losers: t.Losers, Replaced: t.Replaced, Attachments: t.Attachments, Retention: t.Retention, FailedLoads: t.FailedLoads,
 	}
 }
@@ -96,15 +98,15 @@ func (d *randomDiary) step() {
 		}
 	case kind < 22:
 		if kind == 10 || d.commit(d.open[0], int64(min(1, d.IntN(8)))) != nil {
-			_ = d.Ledger.InterruptLoad(ctx, d.open[0].ID)
+			_ = d.books[d.open[0].Site].Log.InterruptLoad(ctx, d.open[0].ID)
 		}
 		d.open = d.open[1:]
 	case kind == 22:
-		_ = d.Ledger.SealDespiteFailure(ctx, "logs", tabledb.Seal{Site: site, Partition: day})
+		_ = d.books[site].Log.SealDespiteFailure(ctx, "logs", day)
 	case kind == 23:
 		_, _ = d.Ledger.DropAsOf(ctx, "logs", tabledb.Selection{Partition: day, Site: site}, 0)
 	case kind == 24:
-		_ = d.Ledger.Forgo(ctx, "logs", site, tabledb.Waiver{Partitions: []string{day}})
+		_ = d.books[site].Log.Forgo(ctx, "logs", tabledb.Waiver{Partitions: []string{day}})
 	case kind == 25:
 		_ = d.Ledger.Declare(ctx, "logs", tabledb.Declaration{Sites: d.sites.Sites()[d.IntN(2):], SealBy: []string{"day"}[:d.IntN(2)]})
 	case kind == 26:
@@ -134,10 +136,13 @@ func TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement(t *testing.T) {
 					member := d.restore()
 					d.etcd.KV, d.etcd.Maintenance = member.KV, member.Maintenance
 				default:
-					d.step()
+					d.publishing(d.step)
+					for site := range d.books {
+						d.flush(site, "logs")
+					}
 				}
 				for i, filter := range filters {
-					if step%20 == 0 || step%75 == 60 { // a new job, which may have open loads to wait for
+					if step%20 == 0 || step%75 == 60 { // a new job
 						gates[i] = d.gate(step, "SELECT * FROM logs WHERE "+filter)
 						gates[i].members = d.sites
 					}
@@ -149,7 +154,7 @@ func TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement(t *testing.T) {
 						g.see([]tabledb.Table{table})
 					}
 					whole := []tabledb.Table{unshared(table)}
-					fresh := sure(new(judgement).renew(t.Context(), g.inspection, whole)).withLoads(g.awaited, whole, d.sites.SiteStanding)
+					fresh := sure(new(judgement).renew(t.Context(), g.inspection, whole))
 					if last[i] != spelled(fresh) {
 						t.Fatalf("step %d, %s: the job goes by\n%s\nand should by\n%s", step, filter, last[i], spelled(fresh))
 					}
@@ -211,7 +216,7 @@ func TestASleepingJobWakesForItsInputItsDeadlineAndTheEndOfAnother(t *testing.T)
 		sight  *sight
 		change func()
 	}{
-		{sightOf([]tabledb.Table{d.table()}, false), func() { d.add("c", 1, 0) }},
+		{sightOf([]tabledb.Table{d.table()}), func() { d.add("c", 1, 0) }},
 		{&sight{until: time.Now().Add(lookEvery)}, func() {}},
 		{&sight{unfinished: "other"}, func() { d.mu.Lock(); defer d.mu.Unlock(); clear(d.cases) }},
 	} {
@@ -244,6 +249,7 @@ func TestJobsThatShareATableWaitThroughItsLoadsAndAreReleasedByASeal(t *testing.
 		time.Sleep(lookEvery / 10)
 	}
 	sealing.Store(true)
-	sure(0, d.Ledger.Seal(t.Context(), "logs", tabledb.Seal{Site: "c", Partition: "day=" + daysAgo(1)}))
+	sure(0, d.books["c"].Log.Seal(t.Context(), "logs", "day="+daysAgo(1)))
+	d.flush("c", "logs")
 	jobs.Wait()
 }

@@ -36,8 +36,8 @@ func TestAJobThatStartsAgainAfterItsPinWasFinalKeepsWhatItHadPinnedOrFails(t *te
 		t.Run(name, func(t *testing.T) {
 			n, ctx := newNight(t), t.Context()
 			j, first := n.run(c.sql)
-			sure(0, n.Ledger.Hear(ctx, j.Attempt, j.Epoch, nil, true))
-			sure(0, c.meanwhile(ctx, n.Ledger))
+			sure(0, n.Ledger.Hear(ctx, j.Attempt, j.Epoch, ledger.Answers{}, true))
+			n.publishing(func() { sure(0, c.meanwhile(ctx, n.Ledger)) })
 			n.load("t", "p=3")
 			j = sure(n.Ledger.StartOver(ctx, j.Attempt, j.Epoch, ledger.Restart{Outdated: []string{"t"}}))
 			for _, table := range first {
@@ -47,7 +47,7 @@ func TestAJobThatStartsAgainAfterItsPinWasFinalKeepsWhatItHadPinnedOrFails(t *te
 			}
 			g := &gate{attempt: &attempt{term: n.term, record: j}, listed: listings{}}
 			tables, err := g.pinned(ctx)
-			if g.running.Provisional {
+			if g.running.Asking {
 				t.Error("it may drop its input, though it has been reported as running")
 			}
 			got := "refused"

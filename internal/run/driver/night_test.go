@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,8 +16,10 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh/meshtest"
+	"braid/internal/run/publish"
 )
 
 // A night has the tables t and u at site a. Each has one row in p=1, and one in p=2.
@@ -24,6 +28,7 @@ type night struct {
 	*term
 	cluster *meshtest.Cluster
 	etcd    *clientv3.Client
+	books   map[piece.Site]*ledger.Ledger
 }
 
 func sure[T any](v T, err error) T {
@@ -37,9 +42,12 @@ func sure[T any](v T, err error) T {
 func newNight(t *testing.T, others ...piece.Node) night {
 	cluster, pool := meshtest.Start(t, append(others, "a/0")...), kernel.NewPool(kernel.Config{Dir: t.TempDir()})
 	t.Cleanup(func() { pool.Close() })
-	m, etcd := cluster.Mesh("a/0"), ledgertest.Client(t)
-	book := ledgertest.Open(etcd, m.Identity(), new(ledgertest.Disks).At("a"), 1)
-	n := night{t, &term{Supervisor: &Supervisor{Config: Config{Ledger: book, Mesh: m, Pool: pool}}, self: "a"}, cluster, etcd}
+	m, etcd, disks := cluster.Mesh("a/0"), ledgertest.Client(t), new(ledgertest.Disks)
+	book := ledgertest.Open(etcd, m.Identity(), disks.At("a"), 1)
+	n := night{t, &term{Supervisor: &Supervisor{Config: Config{Ledger: book, Mesh: m, Pool: pool}}, self: "a"}, cluster, etcd, map[piece.Site]*ledger.Ledger{"a": book}}
+	for _, node := range others {
+		n.books[node.Site()] = ledgertest.Open(etcd, cluster.Mesh(node).Identity(), disks.At(node.Site()), 1)
+	}
 	t.Cleanup(n.work.Wait)
 	n.answer("a/0")
 	for _, table := range []string{"t", "u"} {
@@ -49,23 +57,51 @@ func newNight(t *testing.T, others ...piece.Node) night {
 	return n
 }
 
-func (n night) load(table, partition string) { n.loadRows(table, partition, 1, tabledb.Intent{}) }
-
-// bring loads a new file into a partition of t. Its count of rows tells it apart.
-func (n night) bring(partition string, rows int64, intent tabledb.Intent) {
-	n.loadRows("t", partition, rows, intent)
+// answer lets a node answer for its site.
+func (n night) answer(node piece.Node) {
+	cutter{n.books[node.Site()], n.Pool, someSites{"a": {reachable: true}, "b": {reachable: true}}}.serve(n.cluster.Mesh(node))
 }
 
-func (n night) loadRows(table, partition string, rows int64, intent tabledb.Intent) {
-	id := piece.Name(partition, rows)
-	offer := tabledb.Offer{Intent: intent, Sources: []tabledb.Source{{ID: id, Partition: partition}}}
-	begun := sure(n.Ledger.BeginLoad(n.Context(), table, "a/0", offer))
-	split := piece.Split{File: piece.File{Hash: sha256.Sum256(id[:]), Size: 1}, Rows: rows, Partition: partition}
-	sure(n.Ledger.CommitLoad(n.Context(), begun, []piece.Column{{Name: "p", Type: "INTEGER"}, {Name: "v", Type: "INTEGER"}}, []piece.Split{split}))
+// load adds one row at site a, and publishes it.
+func (n night) load(table, partition string) {
+	n.commit(n.begin("a", table, partition, 1, tabledb.Intent{}), 1)
+	n.flush("a", table)
+}
+
+func (n night) flush(site piece.Site, table string) {
+	sure(0, n.books[site].Log.Publisher.Flush(n.Context(), tabledb.TableID(table)))
+}
+
+// bring has site a confirm a new file in a partition of t, which stays in its tail if it can. Its count of rows tells it apart.
+func (n night) bring(partition string, rows int64, intent tabledb.Intent) {
+	n.commit(n.begin("a", "t", partition, rows, intent), rows)
+}
+
+func (n night) begin(site piece.Site, table, partition string, rows int64, intent tabledb.Intent) tabledb.Loading {
+	offer := tabledb.Offer{Intent: intent, Sources: []tabledb.Source{{ID: piece.Name(site, partition, rows), Partition: partition}}}
+	return sure(n.books[site].Log.BeginLoad(n.Context(), table, piece.Node(site+"/0"), offer))
+}
+
+func (n night) commit(begun tabledb.Loading, rows int64, more ...piece.Column) {
+	split := piece.Split{File: piece.File{Hash: sha256.Sum256([]byte(begun.ID)), Size: 1}, Rows: rows, Partition: begun.Sources[0].Partition}
+	columns := append([]piece.Column{{Name: "p", Type: "INTEGER"}, {Name: "v", Type: "INTEGER"}}, more...)
+	sure(n.books[begun.Site].Log.CommitLoad(n.Context(), begun, columns, []piece.Split{split}))
+}
+
+// publishing runs the sites' publishers for a change that needs a barrier. At other times a test says when a tail is published.
+func (n night) publishing(change func()) {
+	ctx, stop := context.WithCancel(n.Context())
+	var running sync.WaitGroup
+	for _, book := range n.books {
+		running.Go(func() { publish.Config{Ledger: book}.Run(ctx) })
+	}
+	defer running.Wait()
+	defer stop()
+	change()
 }
 
 func (n night) drop(table, partition string) {
-	sure(n.Ledger.DropAsOf(n.Context(), table, tabledb.Selection{Partition: partition}, 0))
+	n.publishing(func() { sure(n.Ledger.DropAsOf(n.Context(), table, tabledb.Selection{Partition: partition}, 0)) })
 }
 
 // run pins a job on both tables.
@@ -84,12 +120,19 @@ func (n night) drive(j ledger.Job) *attempt {
 	return a
 }
 
+// rowsPinnedBy counts the rows of each table as the sites read them.
 func (n night) rowsPinnedBy(j ledger.Job) string {
 	var sums []string
 	for _, pin := range j.Pin {
+		table := sure(n.Ledger.PinnedBy(n.Context(), j.Attempt, pin))
+		loads := slices.Clone(table.Loads)
+		for _, site := range table.Grants.Sites() {
+			key := sitelog.CutKey{TableID: tabledb.TableID(pin.Table), Name: pin.CutName}
+			loads = append(loads, sure(sitelog.CutsOf(n.books[site].Log).Loads(n.Context(), key))...)
+		}
 		var rows int64
-		for _, load := range sure(n.Ledger.PinnedBy(n.Context(), j.Attempt, pin)).Loads {
-			if rows += load.Sum().Rows; sure(n.Ledger.Fate(n.Context(), load.ID)).Life == ledger.Dead {
+		for _, load := range loads {
+			if rows += load.Sum().Rows; sure(n.books[load.Site].Fate(n.Context(), load.ID)).Life == ledger.Dead {
 				n.Errorf("rows of %s may be deleted while the job reads them", pin.Table)
 			}
 		}

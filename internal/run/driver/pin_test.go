@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/ledger"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
@@ -42,7 +42,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		l.Files[0] = files
 		return []tabledb.Load{l}
 	}
-	awaited := ledger.AwaitedLoad{Table: "t", Site: "c", ID: "awaited", Files: load(1, day)[0].Files, Partitions: []string{day}}
+	awaited := sitelog.AwaitedLoad{ID: "awaited", Files: load(1, day)[0].Files}
 	failed := []tabledb.FailedLoad{{Site: "c", Partitions: []string{day + "/depot=7"}}}
 	reopened := tabledb.Retention{Expired: []piece.Split{{Partition: day}}, Advanced: 7, Reopened: true}
 	for name, c := range map[string]struct {
@@ -68,10 +68,13 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		c.table.Name = "t"
 		var got lack
 		delays := func(s mesh.Standing) []delay {
-			v := MissingInput{open: openLoads(c.table, [][]string{{day}})}
+			var v MissingInput
 			standing := func(piece.Site) mesh.Standing { return s }
 			v.noteFailedLoads(c.table, c.table.OpenFailedLoads(), failed[0].Partitions, standing)
-			return v.withLoads([]ledger.AwaitedLoad{awaited}, []tabledb.Table{c.table}, standing).delays
+			if s != mesh.Removed { // such a site is not asked
+				v.noteOpenLoads(c.table, "c", []sitelog.AwaitedLoad{awaited}, []string{day})
+			}
+			return v.delays
 		}
 		if late := delays(mesh.Removed); len(late) > 0 {
 			t.Errorf("%s, and the site was removed: got %v", name, late)
@@ -119,7 +122,7 @@ func TestADropWarnsForAsLongAsASiteCouldEndTheWarning(t *testing.T) {
 // A killed loader's announcement may expire before its real load, and then leaves no failure.
 func TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan(t *testing.T) {
 	const day = "day=2027-01-04"
-	awaited := []ledger.AwaitedLoad{{Table: "t", Site: "c", ID: "announcement", Files: piece.Name("announcement"), Partitions: []string{day}}}
+	awaited := []sitelog.AwaitedLoad{{ID: "announcement", Files: piece.Name("announcement")}}
 	for name, c := range map[string]struct {
 		command   piece.Owner
 		committed tabledb.Load
@@ -133,8 +136,8 @@ func TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan(t *testing.T) {
 		open := tabledb.Load{ID: "real", Site: "c", Files: piece.Name("files"), Partitions: []tabledb.Partition{{Name: day}}}
 		open.Announcement = c.command
 		table := tabledb.Table{Name: "t", Loading: []tabledb.Load{open}, Loads: []tabledb.Load{c.committed}}
-		v := MissingInput{open: openLoads(table, [][]string{{day}})}.withLoads(awaited, []tabledb.Table{table}, func(piece.Site) mesh.Standing { return mesh.Serving })
-		if (v.Why() != "") != c.waits {
+		var v MissingInput
+		if v.noteOpenLoads(table, "c", awaited, []string{day}); (v.Why() != "") != c.waits {
 			t.Errorf("%s: the job waits for %q", name, v.Why())
 		}
 	}

@@ -27,10 +27,8 @@ func TestALateSiteMayLoadTheRestButNotForEver(t *testing.T) {
 			table.Seals = []tabledb.Seal{{Site: "c", Partition: "day=2027-01-04"}}
 		}
 		for ; ; waited += time.Second {
-			if len(table.Loads) < c.loadsFor {
-				table.Loads = append(table.Loads, tabledb.Load{Site: "c", Since: 1})
-			}
-			if s.why([]tabledb.Table{table}, began.Add(waited)) == "" {
+			at := activity{Newest: piece.Position(min(int(waited/time.Second)+1, c.loadsFor))}
+			if s.why([]tabledb.Table{table}, began.Add(waited), func(delay) activity { return at }) == "" {
 				break
 			}
 		}
@@ -46,7 +44,7 @@ func TestALateSiteWhoseLoadFailedMayLoadTheRestToo(t *testing.T) {
 	v.add(table, unloaded, day)
 	v.add(table, abandoned, day)
 	var s settling
-	if s.note(v); s.why([]tabledb.Table{table}, time.Now()) == "" {
+	if s.note(v); s.why([]tabledb.Table{table}, time.Now(), func(delay) activity { return activity{} }) == "" {
 		t.Error("the job starts on the site's first file")
 	}
 }

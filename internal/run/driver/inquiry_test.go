@@ -14,7 +14,6 @@ import (
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/storage/outbox"
 )
 
 func TestAJobIsReportedAsWaitingUntilItsSitesHaveAnswered(t *testing.T) {
@@ -35,34 +34,7 @@ func TestAJobIsReportedAsWaitingUntilItsSitesHaveAnswered(t *testing.T) {
 	n.drop("t", "p=1")
 	n.answer("b/0")
 	if j, rows := n.finalInput(j); rows != "2 and 2" || j.Try() != 1 {
-		t.Errorf("nothing was delayed, and attempt %d reads %s rows", j.Try(), rows)
-	}
-}
-
-func TestAJobDropsAProvisionalPinWholeForADelayedNotice(t *testing.T) {
-	t.Parallel()
-	add := func(n night, partition string) { n.bring(partition, 10, tabledb.Intent{Append: true}) }
-	replace := func(n night) { n.bring("p=1", 100, tabledb.Intent{Replace: []string{"p=1"}, DropUnmatched: true}) }
-	for name, c := range map[string]struct {
-		meanwhile func(night)
-		want      string
-	}{
-		"the late load is a replacement (M680)":    {replace, "101 and 2"},
-		"a replacement follows a late load (M721)": {func(n night) { add(n, "p=3"); replace(n) }, "111 and 2"},
-		"a late load goes into what was dropped":   {func(n night) { n.drop("t", "p=1"); add(n, "p=1") }, "11 and 2"},
-		"another table has lost rows":              {func(n night) { add(n, "p=3"); n.drop("u", "p=1") }, "12 and 1"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n := newNight(t)
-			j, _ := n.run("FROM t, u")
-			c.meanwhile(n)
-			n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
-			j, rows := n.finalInput(n.startedAgain(j))
-			if rows != c.want || j.Try() != 2 || len(j.Warnings) > 0 {
-				t.Errorf("attempt %d reads %s rows, and warns of %q; want %s", j.Try(), rows, j.Warnings, c.want)
-			}
-		})
+		t.Errorf("attempt %d reads %s rows", j.Try(), rows)
 	}
 }
 
@@ -77,86 +49,76 @@ func TestAJobWithdrawsADoubtThatItsLastPinDoesNotBearOut(t *testing.T) {
 	}
 }
 
-func TestANoticeFromBeforeTheSubmissionDropsNoPin(t *testing.T) {
-	n := newNight(t)
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
-	j, _ := n.run("FROM t, u")
-	n.drive(j)
-	if j, _ = n.finalInput(j); j.Try() != 1 {
-		t.Errorf("the job is at attempt %d", j.Try())
-	}
-}
-
-// The pin has seen the open load, but the gate has not waited for it (M555).
-func TestAJobWaitsForALoadWhoseNoticeComesBetweenItsFirstLookAndItsPin(t *testing.T) {
-	n, ctx := newNight(t), t.Context()
-	j := sure(n.Ledger.Submit(ctx, ledger.Spec{RequestID: "r", SQL: "FROM t", Tables: []string{"t"}, Now: time.Now()}, "a", nil, false))
-	run := n.Ledger.NewRun(ctx, "t")
-	n.tellLate(run, tabledb.Searching)
-	j = n.startedAgain(sure(n.Ledger.Pin(ctx, j.Attempt, j.Epoch, []tabledb.Table{sure(n.Ledger.Table(ctx, "t"))})))
-	g := &gate{attempt: &attempt{term: n.term, record: j}, listed: listings{}}
-	if _, _, w, err := g.input(ctx, n.Ledger); err != nil || !strings.Contains(w.why, "still loading") {
-		t.Errorf("the job waits for %q: %v", w.why, err)
-	}
-}
-
-// Its loader may have overtaken the notice, so that the ledger has the load and no mark of a delay.
-func TestAPinStaysProvisionalWhileASiteKeepsANoticeOfItsTable(t *testing.T) {
+func TestAJobWaitsForASiteThatHasNeverHadItsTableOnceThatSaysItIsLoading(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	n, ctx := newNight(t, "b/0"), t.Context()
-	box, err := outbox.Open(n.cluster.Mesh("b/0"), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	box.Serve(nil)
-	notice := tabledb.Notice{Run: tabledb.Run{Announcement: n.Ledger.NewRun(ctx, "t")}, Table: "t", Loader: "b/0", Stage: tabledb.Searching}
-	sure(0, box.Keep(ctx, outbox.PendingNotice{Notice: notice}))
+	n := newNight(t, "b/0")
+	n.answer("b/0")
+	begun := n.begin("b", "t", "p=1", 10, tabledb.Intent{})
 	j, _ := n.run("FROM t, u")
 	a := n.drive(j)
-	n.awaitAnswer(a, "a")
+	n.awaitWait(a, "site b is still loading p=1")
 	time.Sleep(strangerPatience + 2*lookEvery)
-	if j = sure(n.Ledger.Job(ctx, j.ID)); j.Reported().State != ledger.Waiting || !strings.HasPrefix(a.unanswered().why, "site b") {
-		t.Errorf("the job is %s, and waits since %q", j.Reported().State, a.unanswered().why)
+	if j = sure(n.Ledger.Job(t.Context(), j.ID)); j.Reported().State != ledger.Waiting {
+		t.Errorf("the job is %s", j.Reported().State)
+	}
+	n.commit(begun, 10)
+	if _, rows := n.finalInput(n.driveNext(a)); rows != "12 and 2" {
+		t.Errorf("it reads %s rows", rows)
 	}
 }
 
-func TestASiteThatAnswersAfterThePinIsFinalStartsTheJobAgainWithWhatItHadPinned(t *testing.T) {
-	n := newNight(t)
+func TestASiteThatAnswersAfterAJobRunsStartsItAgainWithWhatItHadPinned(t *testing.T) {
+	n := newNight(t, "b/0")
+	n.answer("b/0")
+	n.bring("p=2", 100, tabledb.Intent{})
 	j, _ := n.run("FROM t, u")
-	sure(0, n.Ledger.Hear(t.Context(), j.Attempt, j.Epoch, nil, true))
+	n.askSite("a", j)
+	sure(0, n.Ledger.Hear(t.Context(), j.Attempt, j.Epoch, ledger.Answers{Sites: []piece.Site{"a"}}, true))
 	n.drop("u", "p=1")
-	n.bring("p=3", 10, tabledb.Intent{})
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
-	j, rows := n.finalInput(n.startedAgain(sure(n.Ledger.Job(t.Context(), j.ID))))
-	if rows != "12 and 2" || len(j.Warnings) != 1 {
+	n.commit(n.begin("b", "t", "p=3", 10, tabledb.Intent{}), 10)
+	j, rows := n.finalInput(n.driveNext(n.drive(sure(n.Ledger.Job(t.Context(), j.ID)))))
+	if rows != "112 and 2" || len(j.Warnings) != 1 {
 		t.Errorf("it reads %s rows, and warns of %q", rows, j.Warnings)
 	}
 }
 
-func TestAFailureOnAProvisionalPinCountsOnlyOnceThatIsFinal(t *testing.T) {
-	tier.Slow(t)
-	t.Parallel()
-	n := newNight(t, "b/0")
-	n.expect("a", "b")
+func TestAFailureGivesWayToASiteThatHasTheJobPinnedAgain(t *testing.T) {
+	n := newNight(t)
 	j, _ := n.run("FROM t, u")
+	n.replace()
 	n.drive(j).fail("a bad row")
 	if j = sure(n.Ledger.Job(t.Context(), j.ID)); j.State != ledger.Waiting || len(j.Pin)+len(j.Kept) > 0 {
 		t.Fatalf("the job is %s, and holds %v and %v", j.State, j.Pin, j.Kept)
 	}
-	a := n.drive(j)
-	n.awaitAnswer(a, "a")
-	if why := a.unanswered().why; !strings.Contains(why, "site b") || !strings.Contains(why, "a bad row") {
-		t.Errorf("it waits since %q", why)
-	}
-	n.answer("b/0")
-	a.fail("a bad row")
+	n.drive(j).fail("a bad row")
 	if j = sure(n.Ledger.Job(t.Context(), j.ID)); j.State != ledger.Failed || j.Reason != "a bad row" {
 		t.Errorf("with its sites' answers, the job is %s: %s", j.State, j.Reason)
 	}
 }
 
-func TestAProvisionalJobFailsAtItsDeadlineIfASiteStaysSilent(t *testing.T) {
+func TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for _, repeated := range []bool{false, true} {
+		n := newNight(t, "b/0")
+		n.expect("a", "b")
+		j, _ := n.run("FROM t, u")
+		a := n.drive(j)
+		n.awaitAnswer(a, "a")
+		time.Sleep(briefJob)
+		if n.failToBring("p=1", 10); repeated {
+			n.bring("p=1", 10, tabledb.Intent{})
+		}
+		n.answer("b/0")
+		j = n.until(j, "it starts again or runs", func(j ledger.Job) bool { return !j.Asking })
+		if j.State != ledger.Waiting || len(j.Kept)+len(j.Warnings) > 0 {
+			t.Errorf("the job is %s, keeps %v and warns of %q", j.State, j.Kept, j.Warnings)
+		}
+	}
+}
+
+func TestAPinnedJobFailsAtItsDeadlineIfASiteStaysSilent(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	n := newNight(t, "b/0")
@@ -203,33 +165,31 @@ func TestAJobThatWasOpenAtTheUpgradeReadsOneWholeVersionOfEachTable(t *testing.T
 
 // expect declares which sites load table t.
 func (n night) expect(sites ...piece.Site) {
-	sure(0, n.Ledger.Declare(n.Context(), "t", tabledb.Declaration{Sites: sites}))
-}
-
-// answer lets a node say that its site keeps no notice.
-func (n night) answer(node piece.Node) {
-	box, err := outbox.Open(n.cluster.Mesh(node), n.TempDir())
-	if err != nil {
-		n.Fatal(err)
-	}
-	box.Serve(nil)
+	n.publishing(func() { sure(0, n.Ledger.Declare(n.Context(), "t", tabledb.Declaration{Sites: sites})) })
 }
 
 // awaitAnswer waits until a job has heard a site. Until then its status may name that site, and not one that stays silent.
 func (n night) awaitAnswer(a *attempt, site piece.Site) {
 	n.Helper()
 	meshtest.Eventually(n, "site "+string(site)+" is heard", func() bool {
-		return !slices.Contains(a.inquiry.sites, site) || slices.Contains(a.inquiry.answers(), site)
+		return !slices.Contains(a.inquiry.sites, site) || slices.Contains(a.inquiry.answered().Sites, site)
 	})
 }
 
-// tellLate records a notice that site a had kept.
-func (n night) tellLate(run piece.Owner, stage tabledb.Stage) {
-	notice := tabledb.Notice{Run: tabledb.Run{Announcement: run}, Table: "t", Loader: "a/0", Delayed: true, Stage: stage}
-	if stage == tabledb.Searching {
-		notice.Found = []tabledb.Finding{{Unsearched: []tabledb.Unsearched{{}}}}
-	}
-	sure(n.Ledger.Announce(n.Context(), notice))
+// awaitWait waits until a job's status has some words.
+func (n night) awaitWait(a *attempt, words string) {
+	n.Helper()
+	meshtest.Eventually(n, "the job says: "+words, func() bool { return strings.Contains(a.unanswered().why, words) })
+}
+
+// failToBring leaves the debt that bring pays.
+func (n night) failToBring(partition string, rows int64) {
+	sure(0, n.Ledger.Log.AbandonLoad(n.Context(), n.begin("a", "t", partition, rows, tabledb.Intent{}).ID))
+}
+
+// replace leaves 100 rows in the first partition of t.
+func (n night) replace() {
+	n.bring("p=1", 100, tabledb.Intent{Replace: []string{"p=1"}, DropUnmatched: true})
 }
 
 func (n night) until(j ledger.Job, what string, holds func(ledger.Job) bool) ledger.Job {
@@ -241,14 +201,12 @@ func (n night) until(j ledger.Job, what string, holds func(ledger.Job) bool) led
 	return j
 }
 
-// startedAgain drives a job until it has another attempt, and then drives that unless it has to wait.
-func (n night) startedAgain(j ledger.Job) ledger.Job {
+// driveNext waits until a job has another attempt, and drives that.
+func (n night) driveNext(first *attempt) ledger.Job {
 	n.Helper()
-	first := n.drive(j)
-	j = n.until(j, "it starts again", func(now ledger.Job) bool { return now.Attempt != j.Attempt })
-	if first.cancel(); len(sure(n.Ledger.Table(n.Context(), "t")).Loading) == 0 {
-		n.drive(j)
-	}
+	j := n.until(first.record, "it starts again", func(now ledger.Job) bool { return now.Attempt != first.record.Attempt })
+	first.cancel()
+	n.drive(j)
 	return j
 }
 
@@ -263,7 +221,7 @@ func TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows(t *testing.
 	for name, table := range map[string]tabledb.Table{
 		"it is declared, and has sealed an empty partition": {Declaration: tabledb.Declaration{Sites: []piece.Site{"b"}}, Seals: []tabledb.Seal{{Site: "b"}}},
 		"its rows lie at an heir":                           {Loads: []tabledb.Load{{Site: "a", Loader: "b/0"}}},
-		"its first load is open":                            {Loading: []tabledb.Load{{Site: "b"}}},
+		"its first load has failed":                         {FailedLoads: []tabledb.FailedLoad{{Site: "b", Partitions: []string{""}}}},
 		"its rows were dropped":                             {Losers: []piece.Site{"b"}},
 		"its rows have expired":                             {LastDropped: map[piece.Site]string{"b": "day=2027-01-04"}},
 	} {
