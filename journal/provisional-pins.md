@@ -1,5 +1,7 @@
 # A job's input is final when its sites have answered
 
+[Cuts of the sites' logs](site-ingest.md#how-a-job-comes-to-include-every-confirmed-load) have replaced this.
+
 ## The problem
 
 A site that is cut off keeps its loaders' notices on its own disks, so a pin cannot see them. A job was reported as running from its pin, and promised to keep those rows.

@@ -53,7 +53,7 @@ A *position* is the log's epoch and revision. All keys below are under the table
 | `grant` | The site's copy of its grant, and whether a barrier has paused it | With the grant |
 | `event/POSITION` | A seal or a `--through` | As a load is |
 | `batch/N` | A merged batch that has yet to be published, with its range of positions | Once it is published |
-| `cut/ATTEMPT` | The position up to which that attempt reads | When the attempt is dead |
+| `cut/NAME` | The position up to which the jobs with that pin read | When no open job has the pin |
 
 | In the global ledger | Holds |
 |---|---|
@@ -80,27 +80,45 @@ One write has all the batches that are ready, and guards the grant's published p
 
 ## How a job comes to include every confirmed load
 
-The submission pins a version V of the ledger, as now. The job has a share at each site that has rows **or a grant**, and a share's input is "V, and this attempt's cut".
-The driver asks every site for its cut while the submission is being written. A site answers in these steps:
+The submission pins a version V of the ledger, as now, with each grant's published position. The job has a share at each site that has rows **or a grant**, and a share's input is "V, and this pin's cut".
+The driver asks every site for its cut while the submission is being written. A site answers in these steps (`driver/cut.go`):
 
-1. It reads its log through the log's leader, and waits for the commands that are open then and may have partitions which the job reads.
+1. It reads its log through the log's leader, and waits for the commands that are open then and may have partitions which the job reads. It notes them in the cut's record, so a new driver waits for no later ones.
 2. It waits while it has a debt in those partitions, and reports that as the job's cause of waiting. With `--allow-partial` it reports a shortfall instead.
-3. It writes `cut/ATTEMPT` unless that exists, with the log's position. If the table has lost rows or changed its columns since V, the cut ends before the first load that was judged against that later version.
-   Otherwise the job could read both a dropped file and its second load.
-4. Its share is its loads in V, and the loads of its log from V's published position up to the cut.
+3. It checks that its loads beyond V fit V. If one does not, it publishes its tail, and the job starts again.
+4. It writes the cut unless that exists, with the position of its last load. Its share is its loads in V, and the loads of its log from V's published position up to the cut.
 
-The job shows as running once every site that it must wait for has answered. Which sites those are is `concernOf`, unchanged. Other sites map and send meanwhile, and **none of that work is lost when a dark site returns with new rows.**
+The job shows as running once every site that it must wait for has answered. Which sites those are is `concernOf`. Other sites map and send meanwhile, and **none of that work is lost when a dark site returns with new rows** that fit.
 
 A job that waits at the gate pins and asks when the gate opens. The gate goes by what is published, which has all partitions, seals and watermarks within a round trip.
 
-A job starts again in just two cases, both before it shows as running. A site has a debt that was paid only beyond such a shortened cut, as by a replacement. Or a site without a share has got its first grant since V, for a command that was open when it was asked.
+| The job starts again if | Or else |
+|---|---|
+| The site has written to the ledger since V: a first load, a replacement, a revert, a heal or a new column | It would lack a load that it had waited for, or that had paid a debt |
+| A load was judged against a later version, and the table has lost rows or changed its columns since V | It could read both a dropped file and its second load |
+| The tail begins a partition, and the gate would have held or warned the job with it | It would read one site's rows of a date that the others have not loaded or sealed |
+| The tail has over 256 MB, and more than all sites have in its partitions in V | The plan might broadcast a table that has become large |
+| It has waited over 2 s for another site, and a load has failed here meanwhile | It would finish without that load ([M2202](bugs/M2202.md)) |
+
+It does so once for each site, unless it has waited for a debt. The job's record keeps the log's position at that moment (`Job.Overtook`), and the next cut may end before a load that does not fit, if that load is later.
+
+### What changed in the building
+
+- **The design shortened a cut at once, and started again only for a debt.** A site that is asked late cannot tell whether a replacement began before the submission, or paid a debt that has gone. So the first answer is all or nothing.
+- **The design had overlooked new partitions in a tail.** The gate has not seen them, so the site runs the gate's own judgement on V with and without its tail. It does that only if the tail begins a partition.
+- **A cut is named after the pin, not the attempt,** since an attempt that reads at an heir or from another copy must have the same input.
+- **A site with a grant writes its cut even if it has no tail.** Without a record, a new lead could not tell an empty cut from one that was never made, and a second stage might read more than the first.
+  The write stays inside the site, and is made while the driver plans. A site without a grant writes nothing.
+- **A watermark's cutoff is now always in the plan** of a table with a grant. It used to be left out if no row was that late, which only the tails could tell.
+- **A failure no longer waits for a dark site.** No share is mapped before its cut, so the rows that failed are the job's input whatever that site answers. `FailedAhead` went with that.
+- **The gate's 5 s of quiet for a late site** go by that site's log, since the ledger hears of a second load into a partition only a minute later.
 
 ### Why that is exact
 
 - **No confirmed load is missed.** Take one that was confirmed before the submission. If it was published by V, the pin has it. Otherwise it is plain, since others are published before they are confirmed. So its site had a grant in V, and has a share.
-  It lies after V's published position. It lies before the cut, because the site read through its log's leader after the submission, and because a load that was judged against a later version than V was committed after it.
+  It lies after V's published position. It lies before the cut, because the site read through its log's leader after the submission, and no cut ends before the position of the site's first answer.
 - **None counts twice.** V has exactly the loads up to its published position, since one write moves both. The share adds only later positions. A later batch is not in V.
-- **The input never changes (rule 1).** The cut is written once, and the log keeps the loads before it while the attempt lives. A new lead or driver finds the same cut. If the log has a new epoch, the share fails and the attempt starts again.
+- **The input never changes (rule 1).** The cut is written once, and the log keeps the loads before it while the pin lives. A new lead or driver finds the same cut. If a new epoch has lost it, the site makes no other, and the job starts again.
 - **It is a state that the site really had:** a prefix of its log. Sites load independently, so any mix of their prefixes is a possible state of the table. No clock is involved.
 - **No failed load is missed.** A command is in the log before it searches, and step 1 sees it or its debt. A loader that reaches no majority of its site is refused, and says so. That is today's limit ([M620](bugs/M620.md)).
 - **The plan holds for rows that the planner has not seen.** It uses statistics only to choose, and each site prunes its own splits. [The prototype](#what-was-tried) tested that.

@@ -1,0 +1,16 @@
+# Tests that changed when cuts replaced the provisional pins
+
+All are in `internal/run/driver`, unless they are named with a folder. Their loads now go through the site's log.
+
+| Was | Is | Why it is as strict |
+|---|---|---|
+| `TestAJobDropsAProvisionalPinWholeForADelayedNotice` | `TestAJobIsPinnedAgainForALoadThatDoesNotFitItsVersion` | It has the same four cases, and two more. Three expect the same rows and attempt. If only another table has lost rows, the job now keeps its first pin, and reads the late load with it: 12 and 2 rows, where a second pin gave 12 and 1. Both are allowed, since the drop came after the submission |
+| `TestANoticeFromBeforeTheSubmissionDropsNoPin`, `TestRecentNoticesOfLaterCommandsDropNoPin`, `TestARecentNoticeOfAnEarlierCommandDropsAPinThoughLaterOnesFollowIt` | `TestAJobReadsEachConfirmedLoadOnceWheneverThatIsPublished` | There are no notices. The promises were that an earlier load is read, and that a later one restarts nothing. It checks the exact rows, and that there is one attempt |
+| `TestAJobWaitsForALoadWhoseNoticeComesBetweenItsFirstLookAndItsPin` | `TestAJobWaitsOnlyForTheLoadsThatWereOpenWhenItFirstAskedAndThatItMayRead` | The wait now comes after the pin, so there is no such gap. It also changes the driver |
+| `TestAPinStaysProvisionalWhileASiteKeepsANoticeOfItsTable` | `TestAJobWaitsForASiteThatHasNeverHadItsTableOnceThatSaysItIsLoading` | The same wait, and then the rows |
+| `TestASiteThatAnswersAfterThePinIsFinal…` | `TestASiteThatAnswersAfterAJobRuns…` | The same, and the job must also keep the rows of a tail |
+| `TestAFailureOnAProvisionalPinCountsOnlyOnceThatIsFinal` | `TestAFailureGivesWayToASiteThatHasTheJobPinnedAgain` | **This promise is narrower.** A failure waits 5 s for the sites, and no longer for a dark one. That site's rows are not mapped before it answers, so its correction of its own bad row cannot come too late |
+| `TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin` | `TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt` | It also has a load that was repeated. **The job must have waited for 2 s,** since the check now costs a round trip |
+| `TestAJobThatHasDroppedItsPinAsksItsSitesAgain`, `TestAJobStopsAskingAgainIfItsPinsAreAlwaysDropped`, `TestAJobThatHasDroppedItsPinPassesOver…` | `TestASiteThatNeverStopsReplacingStartsAJobAgainOnlyOnce` | The bound is one restart, where it was 16. The rows are exact, and `braid retry` forgets the bound |
+| `TestADarkSiteThatLoadsATableIsAwaited…`, "its first load is open" | "its first load has failed" | **The ledger no longer has open loads.** A site that goes dark during its very first load of a table is awaited only if it has said so to the job, or is declared |
+| `TestWhatBecomesOfAnAwaitedLoad`, `TestAJobThatAwaitsAnAnnouncement…`, `TestALateSiteMayLoadTheRestButNotForEver` | The same | The same cases and expectations, on what the site's log shows |
