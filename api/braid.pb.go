@@ -6779,9 +6779,7 @@ type LoadCommand struct {
 	// It replaces the partitions that it loads.
 	Replaces bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// Other bytes at a path are new rows.
-	Appends bool `protobuf:"varint,11,opt,name=appends,proto3" json:"appends,omitempty"`
-	// As AnnounceLoad gave it with the id. A replacement spares rows that were committed later.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=started,proto3" json:"started,omitempty"`
+	Appends       bool `protobuf:"varint,11,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6842,13 +6840,6 @@ func (x *LoadCommand) GetAppends() bool {
 		return x.Appends
 	}
 	return false
-}
-
-func (x *LoadCommand) GetStarted() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Started
-	}
-	return nil
 }
 
 // A FoundPartition is what a loader knows of a partition.
@@ -7581,9 +7572,7 @@ type Load struct {
 	// These two answer a command that has LOADED. The notes are sentences for the user, on failed loads that still hold its partitions.
 	Notes []string `protobuf:"bytes,7,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Its loader has a failure that was recorded too late for this command to make good. Run the command once more, with this id.
-	Again string `protobuf:"bytes,8,opt,name=again,proto3" json:"again,omitempty"`
-	// When the site gave a command this id.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=started,proto3" json:"started,omitempty"`
+	Again         string `protobuf:"bytes,8,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7658,13 +7647,6 @@ func (x *Load) GetAgain() string {
 		return x.Again
 	}
 	return ""
-}
-
-func (x *Load) GetStarted() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Started
-	}
-	return nil
 }
 
 type PutSplitRequest struct {
@@ -10834,15 +10816,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x05found\x18\b \x03(\v2\x18.braid.v1.FoundPartitionR\x05found\x12\x18\n" +
 	"\acovered\x18\v \x03(\x06R\acoveredJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\v\"\xb3\x01\n" +
+	"\x10\v\"\x83\x01\n" +
 	"\vLoadCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06loader\x18\n" +
 	" \x01(\tR\x06loader\x12\x1a\n" +
 	"\breplaces\x18\a \x01(\bR\breplaces\x12\x18\n" +
-	"\aappends\x18\v \x01(\bR\aappends\x124\n" +
-	"\astarted\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\astartedJ\x04\b\x02\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xbf\x01\n" +
+	"\aappends\x18\v \x01(\bR\aappendsJ\x04\b\x02\x10\aJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\f\x10\r\"\xbf\x01\n" +
 	"\x0eFoundPartition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06folder\x18\x05 \x01(\tR\x06folder\x12)\n" +
@@ -10914,15 +10895,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x18\n" +
-	"\acontent\x18\x06 \x01(\fR\acontent\"\xd1\x01\n" +
+	"\acontent\x18\x06 \x01(\fR\acontent\"\xa1\x01\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
 	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\x12\x14\n" +
 	"\x05notes\x18\a \x03(\tR\x05notes\x12\x14\n" +
-	"\x05again\x18\b \x01(\tR\x05again\x124\n" +
-	"\astarted\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\astartedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x01\n" +
+	"\x05again\x18\b \x01(\tR\x05againJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\"\x83\x01\n" +
 	"\x0fPutSplitRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
@@ -11433,170 +11414,168 @@ var file_braid_proto_depIdxs = []int32{
 	82,  // 89: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
 	1,   // 90: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
 	83,  // 91: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	137, // 92: braid.v1.LoadCommand.started:type_name -> google.protobuf.Timestamp
-	84,  // 93: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
-	85,  // 94: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
-	79,  // 95: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	82,  // 96: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	90,  // 97: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	79,  // 98: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	40,  // 99: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	79,  // 100: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	89,  // 101: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	137, // 102: braid.v1.Load.started:type_name -> google.protobuf.Timestamp
-	90,  // 103: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	43,  // 104: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	90,  // 105: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	40,  // 106: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	105, // 107: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	90,  // 108: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	40,  // 109: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	43,  // 110: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	105, // 111: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	90,  // 112: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	90,  // 113: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	43,  // 114: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	100, // 115: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	61,  // 116: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	102, // 117: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	90,  // 118: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	40,  // 119: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	104, // 120: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	105, // 121: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	80,  // 122: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	43,  // 123: braid.v1.Split.file:type_name -> braid.v1.File
-	106, // 124: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	110, // 125: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
-	107, // 126: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	107, // 127: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	117, // 128: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	122, // 129: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	138, // 130: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	137, // 131: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	138, // 132: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	138, // 133: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	138, // 134: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	138, // 135: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	138, // 136: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	138, // 137: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	138, // 138: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	138, // 139: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	138, // 140: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
-	8,   // 141: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	136, // 142: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
-	6,   // 143: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	11,  // 144: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	10,  // 145: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	10,  // 146: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	12,  // 147: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18,  // 148: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
-	19,  // 149: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
-	33,  // 150: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	34,  // 151: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	13,  // 152: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	13,  // 153: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	41,  // 154: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	46,  // 155: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	47,  // 156: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
-	50,  // 157: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
-	56,  // 158: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	53,  // 159: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	108, // 160: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
-	64,  // 161: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	68,  // 162: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	67,  // 163: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
-	70,  // 164: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	71,  // 165: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	72,  // 166: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	73,  // 167: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	74,  // 168: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	77,  // 169: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 170: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 171: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	81,  // 172: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	86,  // 173: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	87,  // 174: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	91,  // 175: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	96,  // 176: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	98,  // 177: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	101, // 178: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	93,  // 179: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	94,  // 180: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	90,  // 181: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	95,  // 182: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	129, // 183: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	130, // 184: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	131, // 185: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
-	113, // 186: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	115, // 187: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	116, // 188: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	111, // 189: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	112, // 190: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	118, // 191: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	120, // 192: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	123, // 193: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	125, // 194: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	128, // 195: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	127, // 196: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 197: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 198: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 199: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 200: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 201: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 202: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 203: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 204: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 205: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 206: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 207: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 208: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 209: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 210: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 211: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 212: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 213: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	109, // 214: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 215: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	69,  // 216: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 217: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
-	3,   // 218: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 219: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 220: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 221: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	75,  // 222: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	78,  // 223: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 224: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 225: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	90,  // 226: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 227: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	88,  // 228: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	92,  // 229: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	97,  // 230: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	99,  // 231: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	103, // 232: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 233: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 234: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 235: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 236: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	129, // 237: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 238: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	3,   // 239: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
-	114, // 240: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 241: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 242: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 243: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 244: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	119, // 245: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	121, // 246: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	124, // 247: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	126, // 248: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 249: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 250: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	197, // [197:251] is the sub-list for method output_type
-	143, // [143:197] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	84,  // 92: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
+	85,  // 93: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
+	79,  // 94: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	82,  // 95: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	90,  // 96: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	79,  // 97: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	40,  // 98: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	79,  // 99: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	89,  // 100: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	90,  // 101: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	43,  // 102: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	90,  // 103: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	40,  // 104: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	105, // 105: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	90,  // 106: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40,  // 107: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43,  // 108: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	105, // 109: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	90,  // 110: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	90,  // 111: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	43,  // 112: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	100, // 113: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	61,  // 114: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	102, // 115: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	90,  // 116: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	40,  // 117: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	104, // 118: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	105, // 119: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	80,  // 120: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	43,  // 121: braid.v1.Split.file:type_name -> braid.v1.File
+	106, // 122: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	110, // 123: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
+	107, // 124: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	107, // 125: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	117, // 126: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	122, // 127: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	138, // 128: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	137, // 129: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	138, // 130: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	138, // 131: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	138, // 132: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	138, // 133: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	138, // 134: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	138, // 135: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	138, // 136: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	138, // 137: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	138, // 138: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	8,   // 139: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	136, // 140: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	6,   // 141: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 142: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 143: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 144: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 145: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 146: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 147: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 148: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 149: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 150: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 151: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 152: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 153: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 154: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 155: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 156: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 157: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	108, // 158: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 159: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	68,  // 160: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	67,  // 161: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
+	70,  // 162: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	71,  // 163: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	72,  // 164: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	73,  // 165: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	74,  // 166: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	77,  // 167: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 168: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 169: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	81,  // 170: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	86,  // 171: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	87,  // 172: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	91,  // 173: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	96,  // 174: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	98,  // 175: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	101, // 176: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	93,  // 177: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	94,  // 178: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	90,  // 179: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	95,  // 180: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	129, // 181: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	130, // 182: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	131, // 183: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	113, // 184: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	115, // 185: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	116, // 186: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	111, // 187: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	112, // 188: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	118, // 189: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	120, // 190: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	123, // 191: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	125, // 192: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	128, // 193: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	127, // 194: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	4,   // 195: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 196: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 197: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 198: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 199: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 200: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 201: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 202: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 203: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 204: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 205: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 206: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 207: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 208: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 209: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 210: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 211: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	109, // 212: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 213: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	69,  // 214: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 215: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
+	3,   // 216: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 217: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 218: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 219: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	75,  // 220: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	78,  // 221: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 222: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 223: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	90,  // 224: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 225: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	88,  // 226: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	92,  // 227: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	97,  // 228: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	99,  // 229: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	103, // 230: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 231: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 232: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 233: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 234: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	129, // 235: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 236: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 237: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	114, // 238: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 239: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 240: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 241: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 242: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	119, // 243: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	121, // 244: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	124, // 245: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	126, // 246: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 247: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 248: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	195, // [195:249] is the sub-list for method output_type
+	141, // [141:195] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }

@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"service"},
 	{"survey", "membership", "slicer", "compact", "publish", "direct", "follow"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
-	{"plan", "job", "lead", "outbox", "budget"},
+	{"plan", "job", "lead", "budget"},
 	{"ledger", "store", "kernel", "origin", "lake"},
 	{"mesh", "homes", "client", "render"},
 	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},

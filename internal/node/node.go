@@ -7,7 +7,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -37,7 +36,6 @@ import (
 	"braid/internal/source/origin"
 	"braid/internal/storage/keep"
 	"braid/internal/storage/lists"
-	"braid/internal/storage/outbox"
 	"braid/internal/storage/store"
 )
 
@@ -81,9 +79,8 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	defer siteLog.Close()
 	book := seat.Ledger()
 	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
-	places, errPlaces := origin.Open(c.Attach)
-	notices, errNotices := outbox.Open(m, filepath.Join(c.Data, "outbox"))
-	if err := errors.Join(errPlaces, errNotices); err != nil {
+	places, err := origin.Open(c.Attach)
+	if err != nil {
 		return err
 	}
 	store.Serve(m, files)
@@ -111,7 +108,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	web.Register(m, gate, surveyor, c.Address)
 	driving.Bind = service.Register(service.Config{
 		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs, Selector: newSelector(ctx, c, m, files),
-		BackUp: seat.Backup, Manager: manager, Survey: surveyor, Outbox: notices, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
+		BackUp: seat.Backup, Manager: manager, Survey: surveyor, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
 	}).Bind
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
 	sqlClients := serveSQLClients(c, m, gate, book)
@@ -120,7 +117,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	running.Go(func() error { return manager.Run(ctx) })
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
-	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, notices.Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
+	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
 		whileLeading(ctx, m, siteLog.Lead, publish.Config{Ledger: book}.Run, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
@@ -27,5 +29,9 @@ func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *vot
 		return nil, nil, fmt.Errorf("start the site's log: %w", err)
 	}
 	book.Log = sitelog.New(siteLog.Store(), &book.TableDB)
+	book.Log.InReach = func() bool {
+		sites := m.Sites()
+		return len(sites) == 1 || slices.ContainsFunc(sites, func(s piece.Site) bool { return s != m.Self().Site() && m.Reachable(s) })
+	}
 	return seat, siteLog, nil
 }

@@ -146,3 +146,27 @@ func (t *Txn) ForgetOldAnswers() error {
 	}
 	return nil
 }
+
+// FollowCalls has this store turn back a copy of a call if another has had a later call about the whole table. It comes before Admit.
+// A site's log admits its seals, and a late one must not undo a drop that the ledger has admitted.
+func (l *Ledger) FollowCalls(ctx context.Context, other *Ledger, c Call) error {
+	key := c.subjectKey("")
+	latest, err := view(ctx, other.Local(), func(t *Txn) (string, error) {
+		kvs, err := t.Peek(key, c.subjectKey(c.Site))
+		if err != nil {
+			return "", err
+		}
+		return fmt.Sprintf("%020d", max(kvs[0].GetModRevision(), kvs[1].GetModRevision())), nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.update(ctx, func(t *Txn) error {
+		noted := fmt.Sprintf("%020d", 0)
+		_, err := t.Get(key, &noted)
+		if err == nil && latest > noted {
+			t.Put(key, latest)
+		}
+		return err
+	})
+}

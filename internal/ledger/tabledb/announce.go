@@ -7,13 +7,14 @@ package tabledb
 // It begins with the partitions that the command's arguments name, and is narrowed to those in which the search has found a file
 // that the table lacks.
 //
-// A notice may come late, twice or out of order, since a site that is cut off keeps them on several disks (package outbox). So
+// A notice may come late, twice or out of order, since a loader repeats it until it is answered. So
 // a command only moves forward through the stages, and one that has ended leaves a proof.
 
 import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -39,15 +40,13 @@ const (
 
 // A Run is one run of a loader's command.
 type Run struct {
-	// Announcement is its id. That has a version which the table had before the command began to search.
+	// Announcement is its id. That has a moment from before the command began to search.
 	Announcement piece.Owner `cbor:"Announcement,omitempty"`
 	// LoaderName is shared by commands that see the same files at the same paths.
 	LoaderName string `cbor:"32,keyasint,omitempty"`
 	// Appends and Replaces say that it was given --append and --replace.
 	Appends  bool `cbor:"33,keyasint,omitempty"`
 	Replaces bool `cbor:"Replaces,omitempty"`
-	// Started is when its site gave it the id, if the loader says. It comes with each request, and is not stored.
-	Started time.Time `cbor:"-"`
 }
 
 // longestLoaderName, in bytes, allows the longest name of a host, and a token.
@@ -70,12 +69,8 @@ type Notice struct {
 	Found  []Finding  `cbor:"Found"`
 	// Covered has, once it has Loaded, a hash of every file and folder of which it has loaded all.
 	Covered []uint64 `cbor:"1,keyasint,omitempty"`
-	// Delayed says that the ledger could not be told at once.
-	Delayed bool `cbor:"Delayed"`
-	// Recent says that it has been kept for only a moment, as when the ledger is busy. It is not stored.
-	Recent bool `cbor:"-"`
 
-	_ struct{} `retired:"Arguments,Began,Disks,Likeness,Places,Roots,SearchEnded,Searched"`
+	_ struct{} `retired:"Arguments,Began,Delayed,Disks,Likeness,Places,Roots,SearchEnded,Searched"`
 }
 
 // A Balance is what a successful command has left owed.
@@ -84,60 +79,157 @@ type Balance struct {
 	Owing []Owing
 	// Again is set if its loader has a debt that it would have paid had it begun later. It is the id for one more run.
 	Again piece.Owner
+	// Paid says that it has changed what the site owes.
+	Paid bool
 }
 
-// NewRun gives an id for a command's announcement, and writes nothing. It needs no voter,
-// since an id with too early a version only pays fewer debts.
-func (l *Ledger) NewRun(ctx context.Context, table string) piece.Owner {
-	version, _ := l.Local().versionOf(ctx, TableID(table))
-	return LoadID(TableID(table), version)
-}
-
-// versionOf takes one read, however large the table is. It gives 0 for a table that has never been written.
-func (l *Ledger) versionOf(ctx context.Context, id string) (int64, error) {
-	return view(ctx, l, func(t *Txn) (int64, error) {
-		kvs, err := t.Peek(VersionPrefix + id)
-		if err != nil {
-			return 0, err
+// NewRun gives an id for a command's announcement, and writes nothing.
+//
+// A replacement may take out only rows that came before that id, and a batch could have both those and later ones. So the site first publishes.
+func (in *Intake) NewRun(ctx context.Context, table string, replaces bool) (id piece.Owner, err error) {
+	e := in.about(table)
+	if replaces && e.InReach() {
+		briefly, cancel := context.WithTimeout(ctx, ledgerPause)
+		defer cancel()
+		_ = e.flush(briefly) // or else such a batch has the replacement refused
+	}
+	err = e.read(ctx, func(t *LogTxn) error {
+		_, err := t.publication()
+		if err == nil {
+			id = runID(e.id, t.moment())
 		}
-		return kvs[0].GetModRevision(), nil
+		return err
 	})
+	return id, err
+}
+
+// A command's id is a load's, with a position of the site's log between the version and the nonce. That has so many digits of base 36.
+const positionDigits = 12
+
+func runID(table string, at moment) piece.Owner {
+	return piece.Owner(fmt.Sprintf("%s%0*s%s", loadIDsFrom(table, at.version), positionDigits, strconv.FormatInt(int64(at.position), 36), Nonce()))
+}
+
+// beginningOf reads a command's id. What is malformed is taken to have seen nothing, and so only pays fewer debts.
+func beginningOf(run piece.Owner) (at moment) {
+	if digits := string(run[strings.LastIndex(string(run), "-")+1:]); len(digits) == VersionDigits+positionDigits+nonceLength {
+		at.version, _ = strconv.ParseInt(digits[:VersionDigits], 36, 64)
+		position, _ := strconv.ParseInt(digits[VersionDigits:][:positionDigits], 36, 64)
+		at.position = piece.Position(position)
+	}
+	return at
 }
 
 // IsRunOf reports whether an id has the form that NewRun gives for a table.
 func IsRunOf(id piece.Owner, table string) bool {
 	own, ok := ParseLoad(id)
 	isOdd := func(r rune) bool { return r != '-' && (r < '0' || r > '9') && (r < 'a' || r > 'z') }
-	return ok && own == TableID(table) && len(id) == len(LoadID(own, 0)) && !slices.ContainsFunc([]rune(id), isOdd)
+	return ok && own == TableID(table) && len(id) == len(runID(own, moment{})) && !slices.ContainsFunc([]rune(id), isOdd)
 }
 
 // Announce records a notice. It is bounded, however much the notice holds. Only a success has a balance.
-// With an error, that is what the last try would have left.
-func (l *Ledger) Announce(ctx context.Context, n Notice) (left Balance, err error) {
-	return Batch{n}.record(ctx, l)
-}
-
-// succeed asks only the nearest voter if that shows that the command has ended, as its last commit mostly has it, and that it has nothing to pay.
-func (n Notice) succeed(ctx context.Context, l *Ledger) (left Balance, err error) {
-	paid := paymentOf(n)
-	record := func(t *Txn) error {
-		balance, err := n.recordSuccess(t, paid)
-		if err == nil {
-			left = balance
-		}
+func (in *Intake) Announce(ctx context.Context, n Notice) (left Balance, err error) {
+	e := in.about(n.Table)
+	var h History
+	var done bool
+	succeed := func(t *LogTxn) (err error) {
+		left, err = n.recordSuccess(t)
 		return err
 	}
-	ended, err := view(ctx, l.Local(), func(t *Txn) (bool, error) {
-		if ended, err := t.Get(GonePrefix+string(n.Announcement), new(bool)); err != nil || !ended {
-			return false, err
+	err = e.readNearby(ctx, func(t *LogTxn) (err error) {
+		if h, err = t.siteView(); err != nil {
+			return err
 		}
-		err := record(t)
-		return len(t.Writes) == 0, err
+		if n.Found = withoutRestrictedNames(e.published.regions(), n.Found); n.Stage == Loaded {
+			// Mostly its last commit has ended it, and it has nothing to pay. A member that shows that is at least as new as the commit.
+			err = succeed(t)
+			done = len(t.Writes) == 0
+		}
+		return err
 	})
-	if err == nil && !ended {
-		err = l.update(ctx, record)
+	switch {
+	case err != nil || done:
+	case n.Stage == Loaded:
+		err = e.change(ctx, succeed)
+	default:
+		err = e.recordDebt(ctx, n, h)
 	}
 	return left, err
+}
+
+// recordDebt records the notice of a command that has not succeeded.
+func (e *errand) recordDebt(ctx context.Context, n Notice, h History) error {
+	debt, err := n.debt(ctx, e.Ledger, h.Latest())
+	if err == nil && n.Stage == GaveUp {
+		err = e.interruptLoadsOf(ctx, n.Announcement)
+	}
+	if err != nil {
+		return err
+	}
+	return e.change(ctx, func(t *LogTxn) error {
+		r, err := t.readCommand(n.Announcement)
+		switch {
+		case err != nil || r.ended:
+			return err
+		case n.Stage == GaveUp:
+			return r.fail(debt, payNothing)
+		case debt.Known <= r.Known:
+			return nil
+		}
+		r.announce(n, debt)
+		return e.refuseIfRemoved() // only that site's lead would ever give it up
+	})
+}
+
+// interruptLoadsOf ends the loads that a failed command has left open, as one does if a node dies at the wrong moment.
+func (e *errand) interruptLoadsOf(ctx context.Context, run piece.Owner) error {
+	var open []Load
+	err := e.read(ctx, func(t *LogTxn) error {
+		open = t.log.open
+		return nil
+	})
+	for _, load := range open {
+		if err == nil && load.Announcement == run && !load.Announces {
+			err = e.giveUp(ctx, load.ID, true)
+		}
+	}
+	return err
+}
+
+// announce opens the command's announcement, or narrows it.
+func (r *openRun) announce(n Notice, debt Debt) {
+	load := Load{ID: r.id, Site: n.Loader.Site(), Loader: n.Loader, Began: time.Now().UTC(), Run: n.Run, Announces: true, Listed: true}
+	load.Files = piece.Name(load.ID) // no other load brings those
+	for _, name := range Brief(debt.partitions()) {
+		load.Partitions = AddPartition(load.Partitions, Partition{Name: name})
+	}
+	t, key := r.t, loadKey(r.t.log.Id, load.ID)
+	earlier, _ := t.log.Load(load.ID)
+	r.Debt, r.loads = debt, append(r.loads, load)
+	r.save()
+	t.Guard(key, earlier.written)
+	t.Put(key, load)
+	t.commute()
+}
+
+// fail ends the command, and leaves its loader a debt. If BeginLoad has already said what that is, that stands. The site's earlier debts are paid first.
+func (r *openRun) fail(debt Debt, pay func(Debt) Debt) error {
+	a, err := r.t.readAccount()
+	if err != nil {
+		return err
+	}
+	if a.reduce(pay); debt.Known >= r.Known {
+		err = a.add(r.id, debt)
+	} else if len(r.Parts) > 0 {
+		err = a.add(r.id, r.Debt)
+	}
+	if r.id != "" {
+		r.end()
+	}
+	a.save()
+	r.t.GuardAll()
+	r.t.touch(r.t.log.Head)
+	return err
 }
 
 // debt compares what a command has found with a table. It spares the first notice that, which must be recorded at once.
@@ -155,8 +247,10 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 			searched = append(searched, Partition{Name: f.Partition, Files: len(f.Listed)})
 		}
 	}
-	if err := l.notePassedOver(ctx, table, n.Loader.Site(), searched, today); err != nil {
-		return Debt{}, err
+	briefly, cancel := context.WithTimeout(ctx, ledgerPause)
+	defer cancel()
+	if l.notePassedOver(briefly, table, n.Loader.Site(), searched, today) != nil { // then jobs would take those dates for empty
+		found = n.Found
 	}
 	loaded, err := InventoryOf(ctx, l, loadsToCompare(table, n.Loader.Site(), offerOf(found)), n.Loader.Site(), func(partition string) bool { return partitions[partition] })
 	known := bySearch
@@ -166,68 +260,43 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 	return debtOf(n.Run, known, found, table.Version, func(partition string, f FoundFile) bool { return loaded.lacks(n.Run, partition, f) }), err
 }
 
-// readRun reads a notice's command.
-func (n Notice) readRun(t *Txn) (*openRun, error) {
-	runs, err := Batch{n}.readRuns(t)
-	if err != nil {
-		return nil, err
-	}
-	return runs[0], nil
-}
-
 // recordSuccess ends a command that has loaded all that it found, with any load of its own that is still open, as one is if the
 // answer to its beginning was lost. It pays the site's debts, and those of open commands, since they may have been killed.
 // It pays even if its last commit has ended it. A payment says which debts it came after, so it may be made twice, and at any time.
-func (n Notice) recordSuccess(t *Txn, paid payment) (left Balance, err error) {
-	own, err := n.readRun(t)
+func (n Notice) recordSuccess(t *LogTxn) (left Balance, err error) {
+	own, err := t.readCommand(n.Announcement)
 	if err != nil {
 		return left, err
 	}
-	h, site, found := own.h, n.Loader.Site(), Brief(slices.Clone(paid.partitions))
-	if paid.intact, err = isIntactSince(t, h, paid.seen); err != nil {
-		return left, err
-	}
-	a, err := readAccount(t, h, site)
+	paid := paymentOf(n)
+	others, err := t.narrowOthers(&paid)
 	if err != nil {
 		return left, err
 	}
-	others, err := othersIn(t, h, site, paid)
+	a, err := t.readAccount()
 	if err != nil {
 		return left, err
 	}
 	if !own.ended {
 		own.end()
-		for _, load := range h.Latest().Loading {
-			if load.Announcement == own.id && !load.Announces && load.Site == site {
-				t.Bury(h, load.ID)
+		for _, load := range t.log.open {
+			if load.Announcement == own.id && !load.Announces && load.ID != t.log.Log.Gate.Load {
+				t.Bury(t.log, load.ID)
 			}
 		}
 	}
-	for _, r := range others {
-		r.narrow(paid.pay(r.Debt))
-	}
 	a.reduce(paid.pay)
-	missed := slices.ContainsFunc(others, func(r *openRun) bool { return paid.missed(r.Debt) })
-	if missed || paid.missed(a.debts[n.LoaderName]) {
-		left.Again = LoadID(h.Id, h.Version)
+	if slices.ContainsFunc(others, func(r *openRun) bool { return paid.missed(r.Debt) }) || paid.missed(a.debts[n.LoaderName]) {
+		left.Again = runID(t.log.Id, t.moment())
 	}
-	next, changed := a.save()
-	if changed {
-		t.extend(next)
-	} else if len(t.Writes) > 0 {
-		err = t.commute(h)
+	if left.Paid = a.save(); len(t.Writes) > 0 {
+		t.commute()
 	}
-	h.Head = next
-	for _, s := range h.Latest().Failures(site) {
+	found := Brief(slices.Clone(paid.partitions))
+	for _, s := range a.table().Failures(t.errand.Site()) {
 		left.Owing = append(left.Owing, s.OwingIn(found)...)
 	}
-	return left, err
-}
-
-// isIntactSince reports whether a table has lost no rows since a version.
-func isIntactSince(t *Txn, h History, version int64) (bool, error) {
-	revised, err := t.Peek(RevisedPrefix + h.Id)
-	return err == nil && revised[0].GetModRevision() <= version, err
+	return left, nil
 }
 
 // debt gives what an offer's command owes if the table lacks some of its files.
@@ -242,9 +311,10 @@ func (c *comparison) debt(run piece.Owner, lacking []Source, checked int64) Debt
 
 // noteRefusal ends a refused command, which then owes the files that the table lacks. It pays for the others, which an earlier
 // try owes if a fault kept it from getting this answer.
-// If the ledger is out of reach for that, the loader must ask again, since its other notices may owe files that the table has.
-func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, loader piece.Node) error {
-	attachment, attached := table.Attachment(c.site)
+// If the log is out of reach for that, the loader must ask again, since its other notices may owe files that the table has.
+func (e *errand) noteRefusal(ctx context.Context, v verdict) error {
+	c := v.compared
+	attachment, attached := AttachmentAt(e.published.Attachments, c.site)
 	var lacking, had []Source
 	for i := range c.Sources {
 		s := &c.Sources[i]
@@ -256,35 +326,27 @@ func (c *comparison) noteRefusal(ctx context.Context, l *Ledger, table Table, lo
 			had = append(had, *s)
 		}
 	}
-	n := Notice{Run: c.Run, Table: c.table, Loader: loader, Found: findingsOf(had)}
+	n := Notice{Run: c.Run, Table: c.table, Found: findingsOf(had)}
 	if len(lacking) == 0 {
 		n.Covered = c.Covered
 	}
-	debt, paid := c.debt(n.Announcement, lacking, table.Version), paymentOf(n)
+	debt, paid := c.debt(n.Announcement, lacking, v.at.version), paymentOf(n)
 	paid.refused = true
-	return l.update(ctx, func(t *Txn) error {
-		h, err := t.PeekHistory(TableID(c.table))
-		r := &openRun{t: t, h: h}
-		if err == nil && n.Announcement != "" {
-			r, err = n.readRun(t)
-		}
-		if err != nil || r.ended || h.Name == "" || n.Announcement == "" && len(lacking) == 0 {
-			return err
-		}
+	return e.change(ctx, func(t *LogTxn) error {
 		if n.Announcement == "" { // nothing shows that it came after those tries
-			return n.fail([]failure{{r, debt}}, payNothing)
+			if len(lacking) == 0 || e.published.Name == "" {
+				return nil
+			}
+			return (&openRun{t: t}).fail(debt, payNothing)
 		}
-		if paid.intact, err = isIntactSince(t, r.h, paid.seen); err != nil {
+		r, err := t.readCommand(n.Announcement)
+		if err != nil || r.ended {
 			return err
 		}
-		others, err := othersIn(t, r.h, c.site, paid)
-		if err != nil {
+		if _, err := t.narrowOthers(&paid); err != nil {
 			return err
 		}
-		for _, other := range others {
-			other.narrow(paid.pay(other.Debt))
-		}
-		return n.fail([]failure{{r, debt}}, paid.pay)
+		return r.fail(debt, paid.pay)
 	})
 }
 

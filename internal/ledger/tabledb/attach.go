@@ -199,12 +199,6 @@ func (t *Txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 	t.Writes = append(t.Writes, lost...)
 	t.unsealEmptied(h, listing, load)
 	h.Head = h.withWithdrawn(Except(listing.Changed, func(p string) bool { return load.Has(p) || slices.Contains(listing.Unseen, p) })).withRemoval(listing.Changed)
-	if listing.Since == 0 {
-		var err error
-		if h.Head, err = payByAttaching(t, h, after); err != nil {
-			return after, err
-		}
-	}
 	after.Signature = t.Ledger.Self.Sign(after.statement(table))
 	h.Attachments = append(h.Without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
 	if len(listing.Retired) > 0 || listing.Since == 0 {

@@ -1,15 +1,11 @@
 package tabledb
 
-// This file lets the writes that every night makes go side by side: beginning a load, committing one that
-// only adds rows, and sealing.
+// This file lets a site's loaders write to its log side by side.
 //
-// They do not guard the table's version, which each of them moves. They guard the head, which every other
-// change writes: a drop, a replacement, a new column. That leaves two things to rule out.
+// To announce a command, to begin a load and to commit one do not guard the table's version there, which each of them moves. They
+// guard the head, which a seal, a failure and the gate write. A seal and a failure guard the version.
 //
-// A seal must not cross a load of its own site. So a load writes its site's key under begun/ as it begins,
-// which a seal guards, and a seal writes the one under sealed/, which a beginning and a commit guard.
-//
-// And two loads that bring the same file must not both be committed, each having missed the other.
+// That leaves one thing to rule out: two loads that bring the same file must not both be committed, each having missed the other.
 // Of any two loads, the one that began later sees the other's record, with its files, and is responsible. If it
 // would be refused once the earlier one was in the table, or cannot tell, that one is its rival. It then guards
 // the rival's record, so it fails if the rival is committed first. And it writes the rival's key under rival/,
@@ -47,18 +43,17 @@ func (l Load) onlyAdds() bool {
 	return l.Pending != nil && len(l.Pending.Heals)+len(l.Pending.Replace) == 0
 }
 
-// rivalsOf lists the rivals of an open load with these sources. A list that lies at
-// another site is not fetched: its load is a rival, which costs a retry at most.
-func (l *Ledger) rivalsOf(ctx context.Context, h History, load Load, sources []Source) (rivals []piece.Owner) {
+// rivalsOf lists the rivals of an open load with these sources. One whose list cannot be read is a rival, which costs a retry at most.
+func rivalsOf(ctx context.Context, l *Ledger, h History, load Load, sources []Source) (rivals []piece.Owner) {
 	ctx, cancel := context.WithTimeout(ctx, rivalsWithin)
 	defer cancel()
 	var compared []piece.Owner
 	var files []*loadedFile
-	for _, other := range h.Latest().Loading {
+	for _, other := range h.open {
 		if !load.onlyAdds() || !other.onlyAdds() || other.created >= load.created {
 			continue
 		}
-		if _, isFile := other.Sources.File(); isFile && other.Site != load.Site || len(files)+other.Sum().Files > searchedFiles {
+		if len(files)+other.Sum().Files > searchedFiles {
 			rivals = append(rivals, other.ID)
 			continue
 		}
@@ -84,32 +79,29 @@ func (l *Ledger) rivalsOf(ctx context.Context, h History, load Load, sources []S
 	return rivals
 }
 
-// commute guards what such a write depends on: the head, and some keys as they are now.
-func (t *Txn) commute(h History, keys ...string) error {
-	kvs, err := t.Peek(keys...)
-	if err != nil {
-		return err
+// commute completes such a write.
+func (t *LogTxn) commute() {
+	if t.Commutes = true; t.log.Name == "" {
+		t.PutHead(t.errand.table, t.log.Log)
+		return
 	}
-	for i, key := range keys {
-		t.Guard(key, kvs[i].GetModRevision())
-	}
-	t.Commutes = true
-	t.Guard(TablePrefix+h.Id, h.headRevision)
-	t.touch(h.Head)
-	return nil
+	t.GuardHead()
+	t.touch(t.log.Head)
 }
 
-func (h Head) begunKey(site piece.Site) string  { return begunPrefix + h.Id + "/" + string(site) }
-func (h Head) sealedKey(site piece.Site) string { return sealedPrefix + h.Id + "/" + string(site) }
-
 // commuteCommit is commute for the commit of an open load.
-func (t *Txn) commuteCommit(h History, open Load, rivals []piece.Owner) error {
+func (t *LogTxn) commuteCommit(open Load, rivals []piece.Owner) error {
 	t.Guard(open.key, open.written)
 	for _, id := range rivals {
-		if rival, found := h.Load(id); found && rival.Since == 0 {
+		if rival, found := t.log.Load(id); found && rival.Since == 0 {
 			t.Guard(rival.key, rival.written)
 			t.Put(rivalPrefix+string(id), true)
 		}
 	}
-	return t.commute(h, h.sealedKey(open.Site), rivalPrefix+string(open.ID))
+	challenged, err := t.Get(rivalPrefix+string(open.ID), new(bool))
+	if challenged {
+		t.Delete(rivalPrefix + string(open.ID))
+	}
+	t.commute()
+	return err
 }

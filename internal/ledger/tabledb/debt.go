@@ -66,7 +66,7 @@ type OwedPart struct {
 	// Appends and Replaces are the command's flags.
 	Appends  bool `cbor:"4,keyasint,omitempty"`
 	Replaces bool `cbor:"5,keyasint,omitempty"`
-	// Checked is a version of the table that lacked the files. Noted is the first version that has the part.
+	// Checked is a version of the table that lacked the files. Noted is the first position of the site's log that has the part.
 	Checked int64 `cbor:"6,keyasint,omitempty"`
 	Noted   int64 `cbor:"7,keyasint,omitempty"`
 
@@ -79,6 +79,10 @@ type OwedPart struct {
 	Versions uint64 `cbor:"12,keyasint,omitempty"`
 	// Unknown says that it owes files of which there is no record, so nothing pays it.
 	Unknown bool `cbor:"13,keyasint,omitempty"`
+	// Failed is the table's next version, as the site saw it when the command failed.
+	Failed int64 `cbor:"14,keyasint,omitempty"`
+	// Why tells the user of an unknown debt that no command has left.
+	Why string `cbor:"15,keyasint,omitempty"`
 }
 
 // An OwedFile is one version of one file. Its hashes take in its partition.

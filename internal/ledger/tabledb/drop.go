@@ -180,11 +180,6 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 			return fmt.Errorf("table %s has %w; nothing was dropped, so drop it again", table, errGained)
 		}
 		now := t.drop(h, s, asOf)
-		if whole {
-			if err := t.releaseInterrupted(h); err != nil {
-				return err
-			}
-		}
 		switch _, known := h.answering(s.Load); {
 		case len(t.Writes) > 0 && version == 0: // its client saw no such table
 			dropped = now
@@ -266,7 +261,6 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 	if whole && h.Latest().exists() {
 		h.Declaration, h.LastDropped, h.Losers, h.FailedLoads, h.Retention = Declaration{}, nil, nil, nil, Retention{}
 		h.Withdrawn, h.Through = nil, nil
-		deleteDebts(t, h.Id)
 		h.Grants.endAll(t.Txn, h.Id)
 		t.Advance(h.reshaped(nil))
 	} else if len(t.Writes) > 0 || len(h.Attachments) < attached {

@@ -64,6 +64,8 @@ type Owing struct {
 	// Example is one of them. Folder holds them all, and is set if there is no example.
 	Example string `cbor:"5,keyasint,omitempty"`
 	Folder  string `cbor:"6,keyasint,omitempty"`
+	// Why is that of an OwedPart.
+	Why string `cbor:"7,keyasint,omitempty"`
 }
 
 // String gives a clause, such as "loader dock1 owes 2 files of day=2027-01-04, such as /in/day=2027-01-04/a.csv".
@@ -87,6 +89,8 @@ func (o Owing) String() string {
 		text += " of " + o.Partition
 	}
 	switch {
+	case o.Why != "":
+		return text + ", since " + o.Why
 	case o.Example != "" && o.Files+o.Paths == 1:
 		return text + ", " + o.Example
 	case o.Example != "":
@@ -139,6 +143,7 @@ func failedLoadOf(site piece.Site, since int64, debts map[string]Debt) FailedLoa
 
 func (o *Owing) add(part OwedPart) {
 	o.Files, o.Paths = o.Files+len(part.Files)+part.Unlisted, o.Paths+len(part.Unsearched)
+	o.Why = cmp.Or(o.Why, part.Why)
 	for _, u := range part.Unsearched {
 		o.Example = cmp.Or(o.Example, u.Name)
 	}

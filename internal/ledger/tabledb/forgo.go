@@ -24,71 +24,98 @@ func (w Waiver) covers(loader, partition string) bool {
 	return named && cmp.Or(w.Loader, loader) == loader
 }
 
-// OpenLoadsIn lists a site's open loads that would owe what a waiver selects.
-func (l *Ledger) OpenLoadsIn(ctx context.Context, table string, site piece.Site, w Waiver) (ids []piece.Owner, err error) {
-	h, err := view(ctx, l, func(t *Txn) (History, error) { return t.PeekHistory(TableID(table)) })
-	for _, open := range h.Latest().Loading {
-		if open.Site == site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return w.covers(open.LoaderName, p.Name) }) {
+// OpenLoadsIn lists the site's open loads that would owe what a waiver selects.
+func (in *Intake) OpenLoadsIn(ctx context.Context, table string, w Waiver) (ids []piece.Owner, err error) {
+	tail, err := in.Read(ctx, TableID(table))
+	for _, open := range tail.Open {
+		if !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return w.covers(open.LoaderName, p.Name) }) {
 			ids = append(ids, open.ID)
 		}
 	}
 	return ids, err
 }
 
-// Forgo says that a site will do without the files of some failed loads. It also speaks for the sites that have been removed.
+// Forgo says that this site will do without the files of some failed loads. It also speaks for the sites that have been removed.
 //
 // The silent loads are open, but their loaders seem to have been killed. They only stop being owed, and stay open, so a loader
 // that was merely stalled can still commit, and its files are owed again if it reports a failure.
-func (l *Ledger) Forgo(ctx context.Context, table string, site piece.Site, w Waiver, silent ...piece.Owner) error {
-	return l.update(ctx, func(t *Txn) error {
-		h, err := t.History(TableID(table))
-		if err != nil {
-			return err
-		}
-		if h.Name == "" {
-			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, core.ErrNotFound)
-		}
-		newest, err := w.applyToOpen(t, h, silent)
-		if err != nil {
-			return err
-		}
-		var inHead bool // of the failures that have no record but the head
-		if h.FailedLoads, inHead, err = w.withoutRemovedSites(t, h.Latest().unsettled()); err != nil {
-			return err
-		}
-		a, err := readAccount(t, h, site)
-		if err != nil {
-			return err
-		}
-		a.strike(func(loader string, part OwedPart) bool {
-			goes := w.covers(loader, part.Partition)
-			if goes {
-				newest = max(newest, a.written[loader])
-			}
-			return goes
-		})
-		for i, s := range h.FailedLoads {
-			if s.Site == site && !s.Dropped && !s.sumsUp(site) {
-				h.FailedLoads[i].Partitions = Except(s.Partitions, func(name string) bool { return w.covers("", name) })
-				inHead = inHead || len(h.FailedLoads[i].Partitions) < len(s.Partitions)
-			}
-		}
-		if inHead { // only then, since every site's failures write the head, and would turn a forgo back for as long as they go on
-			newest = max(newest, h.headRevision)
-		}
-		if newest == 0 {
-			return w.misspelled(t, h.FailedLoads, site)
-		}
-		next, _ := a.save()
-		t.extend(next)
-		return t.CheckSentAfter(newest)
+func (in *Intake) Forgo(ctx context.Context, table string, w Waiver, silent ...piece.Owner) error {
+	e := in.about(table)
+	e.catchUp(ctx)
+	var inHead bool
+	err := e.change(ctx, func(t *LogTxn) (err error) {
+		inHead, err = w.apply(t, silent)
+		return err
 	})
+	if err == nil && inHead {
+		err = in.Ledger.update(core.ApartFromCall(ctx), func(t *Txn) error {
+			h, err := t.History(e.id)
+			if err != nil {
+				return err
+			}
+			if h.FailedLoads, inHead, err = w.applyToHead(t, h, in.Site()); inHead {
+				t.extend(h.Head)
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// apply strikes debts from the log. It reports whether the waiver also selects failures that only the ledger has.
+func (w Waiver) apply(t *LogTxn, silent []piece.Owner) (inHead bool, err error) {
+	e := t.errand
+	a, err := t.readAccount()
+	if err != nil {
+		return false, err
+	}
+	if t.log.Name == "" && e.published.Name == "" {
+		return false, fmt.Errorf("table %s: %w; `braid tables` lists them", e.table, core.ErrNotFound)
+	}
+	if inHead, err = view(t.Ctx, e.nearLedger(), func(t *Txn) (bool, error) {
+		_, found, err := w.applyToHead(t, e.published.History, a.site)
+		return found, err
+	}); err != nil {
+		return false, unansweredUnlessForged(err)
+	}
+	newest, err := w.applyToOpen(t, silent)
+	if err != nil {
+		return false, err
+	}
+	a.strike(func(loader string, part OwedPart) bool {
+		goes := w.covers(loader, part.Partition)
+		if goes {
+			newest = max(newest, a.written[loader])
+		}
+		return goes
+	})
+	if newest == 0 && !inHead {
+		return false, w.misspelled(t, a.table().unsettled(), a.site)
+	} else if newest == 0 {
+		return true, nil
+	}
+	a.save()
+	t.GuardAll()
+	t.touch(t.log.Head)
+	return inHead, t.CheckSentAfter(newest)
+}
+
+// applyToHead gives the failed loads without those that the waiver selects and that have no record but the head, and reports whether there were any.
+func (w Waiver) applyToHead(t *Txn, h History, site piece.Site) (left []FailedLoad, found bool, err error) {
+	left, found, err = w.withoutRemovedSites(t, h.Latest().unsettled())
+	for i, s := range left {
+		if s.Site == site && !s.Dropped && !s.sumsUp(site) {
+			left[i].Partitions = Except(s.Partitions, func(name string) bool { return w.covers("", name) })
+			found = found || len(left[i].Partitions) < len(s.Partitions)
+		}
+	}
+	return left, found, err
 }
 
 // applyToOpen narrows some open loads and their commands' debts. It gives the revision at which the newest began, or 0 if none is open.
-func (w Waiver) applyToOpen(t *Txn, h History, silent []piece.Owner) (newest int64, err error) {
+func (w Waiver) applyToOpen(t *LogTxn, silent []piece.Owner) (newest int64, err error) {
 	done := map[piece.Owner]bool{}
-	for _, load := range h.Latest().Loading {
+	for _, load := range t.log.open {
 		if !slices.Contains(silent, load.ID) {
 			continue
 		}
@@ -97,7 +124,7 @@ func (w Waiver) applyToOpen(t *Txn, h History, silent []piece.Owner) (newest int
 		if !load.Listed || done[load.run()] {
 			continue
 		}
-		r, err := readRun(t, h, load.run())
+		r, err := t.readRun(load.run())
 		if err != nil {
 			return 0, err
 		}
@@ -109,7 +136,7 @@ func (w Waiver) applyToOpen(t *Txn, h History, silent []piece.Owner) (newest int
 }
 
 // misspelled is the error of a waiver that selects nothing although the site has other failures.
-func (w Waiver) misspelled(t *Txn, open []FailedLoad, site piece.Site) error {
+func (w Waiver) misspelled(t *LogTxn, open []FailedLoad, site piece.Site) error {
 	i := slices.IndexFunc(open, func(s FailedLoad) bool { return s.Site == site && !s.Dropped })
 	if i < 0 || t.Unsure {
 		return nil

@@ -23,6 +23,8 @@ import (
 type Interruption struct {
 	Site piece.Site `cbor:"Site"`
 	At   time.Time  `cbor:"At"`
+	// Version is the table's next one, as the site saw it then. A later drop of the table lets the splits go.
+	Version int64 `cbor:"1,keyasint,omitempty"`
 
 	key string
 
@@ -41,117 +43,98 @@ func OfOneTable(a, b piece.Owner) bool {
 }
 
 // AbandonLoad makes a load dead for good, so that its splits are deleted. A load
-// that has been committed stays as it is.
-func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, false)
+// that has been committed stays as it is, and so does one that is being written to the ledger.
+func (in *Intake) AbandonLoad(ctx context.Context, id piece.Owner) error {
+	return in.endOpen(ctx, id, false)
 }
 
 // InterruptLoad is AbandonLoad, but keeps the splits if the load is resumable and its files are still owed.
-func (l *Ledger) InterruptLoad(ctx context.Context, id piece.Owner) error {
-	return l.giveUp(ctx, id, true)
+func (in *Intake) InterruptLoad(ctx context.Context, id piece.Owner) error {
+	return in.endOpen(ctx, id, true)
 }
 
-func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
+func (in *Intake) endOpen(ctx context.Context, id piece.Owner, keep bool) error {
 	table, ok := ParseLoad(id)
 	if !ok {
 		return fmt.Errorf("%w: %q is not a load", core.ErrInvalid, id)
 	}
-	return l.update(ctx, func(t *Txn) error {
-		h, err := t.History(table)
-		load, found := h.Load(id)
-		if err != nil || !found || load.Since != 0 {
+	e := &errand{Intake: in, id: table}
+	return e.giveUp(ctx, id, keep)
+}
+
+func (e *errand) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
+	return e.change(ctx, func(t *LogTxn) error {
+		load, found := t.log.Load(id)
+		if !found || load.Since != 0 || id == t.log.Log.Gate.Load {
+			return nil
+		}
+		a, err := t.readAccount()
+		if err != nil {
 			return err
 		}
 		if load.Announces { // its loader may only be slow, so its later notices still count
-			t.erase(h, id)
+			t.erase(t.log, id)
 		} else {
-			t.Bury(h, id)
+			t.Bury(t.log, id)
 		}
-		if keep && load.Pending != nil && load.Pending.Resumable && len(load.Partitions) > 0 && !h.wasRerun(load) {
-			kept := Interruption{Site: load.Site}
-			if kept.At, err = t.Stamp(time.Now()); err != nil {
-				return err
+		if keep && load.Pending != nil && load.Pending.Resumable && len(load.Partitions) > 0 && !a.h.wasRerun(load) {
+			at, err := view(t.Ctx, e.nearLedger(), func(t *Txn) (time.Time, error) { return t.Stamp(time.Now()) })
+			if err != nil {
+				return unansweredUnlessForged(err)
 			}
-			t.Put(InterruptedKey(table, id), kept)
+			t.Put(InterruptedKey(e.id, id), Interruption{Site: load.Site, At: at, Version: a.h.Version + 1})
 		}
-		next, err := leaveDebt(t, h, load)
-		t.extend(next)
+		err = a.leaveDebt(load)
+		a.save()
+		t.GuardAll()
+		t.touch(t.log.Head)
 		return err
 	})
 }
 
-// leaveDebt records what a load that is given up owes, and gives the head to write.
-func leaveDebt(t *Txn, h History, load Load) (Head, error) {
+// leaveDebt records what a load that is given up owes.
+func (a *account) leaveDebt(load Load) error {
 	if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up
-		return h.Head, nil
+		return nil
 	}
-	r, err := readRun(t, h, load.run())
+	r, err := a.t.readRun(load.run())
 	if err != nil {
-		return h.Head, err
+		return err
 	}
 	debt := r.Debt
 	if r.lose(load.ID); r.written != 0 {
 		r.save()
-	} else if !load.Listed && !h.wasRerun(load) {
+	} else if !load.Listed && !a.h.wasRerun(load) {
 		debt = unknownIn(PartitionNames(load.Partitions))
 	}
 	if len(debt.Parts) == 0 {
-		return h.Head, nil
+		return nil
 	}
-	a, err := readAccount(t, h, load.Site)
-	if err != nil {
-		return h.Head, err
-	}
-	err = a.add(r.id, debt)
-	next, _ := a.save()
-	return next, err
+	return a.add(r.id, debt)
 }
 
 // wasRerun reports whether another load has brought an open load's files since it began.
 func (h History) wasRerun(open Load) bool {
 	return open.Pending != nil && slices.ContainsFunc(h.Latest().Loads, func(other Load) bool {
-		return other.Site == open.Site && other.Since > open.Pending.Checked && other.Files == open.Files
+		return other.Site == open.Site && other.Files == open.Files && !open.Pending.checked().had(&other, open.Site)
 	})
 }
 
-// ReleaseInterrupted lets go of the splits of a site's interrupted load, if they are still kept.
-func (l *Ledger) ReleaseInterrupted(ctx context.Context, id piece.Owner, site piece.Site) error {
-	table, _ := ParseLoad(id)
-	return l.update(ctx, func(t *Txn) error {
-		var kept Interruption
-		found, err := t.Get(InterruptedKey(table, id), &kept)
-		if found && err == nil && kept.Site == site {
-			t.Delete(InterruptedKey(table, id))
+// ReleaseInterrupted lets go of the splits of an interrupted load, if they are still kept.
+func (in *Intake) ReleaseInterrupted(ctx context.Context, id piece.Owner) error {
+	key := InterruptedKey(TableOfLoad(id), id)
+	return in.Log.update(ctx, func(t *Txn) error {
+		found, err := t.Get(key, new(Interruption))
+		if found && err == nil {
+			t.Delete(key)
 		}
 		return err
 	})
 }
 
-// ExpireInterrupted lets go of the splits of loads that were interrupted before a time.
-func (l *Ledger) ExpireInterrupted(ctx context.Context, before time.Time) error {
-	return l.updateIfDue(ctx, func(t *Txn) error {
-		all, err := t.interruptions("")
-		for _, kept := range all {
-			if !kept.At.IsZero() && kept.At.Before(before) && len(t.Writes) < core.BuriedAtOnce {
-				t.Delete(kept.key)
-			}
-		}
-		return err
-	})
-}
-
-// releaseInterrupted lets go of the splits of all of a table's interrupted loads.
-func (t *Txn) releaseInterrupted(h History) error {
-	all, err := t.interruptions(h.Id + "/")
-	for _, kept := range all[:min(len(all), core.BuriedAtOnce)] { // any others expire
-		t.Delete(kept.key)
-	}
-	return err
-}
-
-// interruptions gives a record that cannot be decoded with its key alone. It never expires, and goes with its table.
-func (t *Txn) interruptions(below string) (all []Interruption, err error) {
-	kvs, err := t.List(InterruptedPrefix + below)
+// interruptions gives a record that cannot be decoded with its key alone. It never expires.
+func (t *LogTxn) interruptions() (all []Interruption, err error) {
+	kvs, err := t.List(InterruptedKey(t.log.Id, ""))
 	for _, stored := range kvs {
 		var kept Interruption
 		if kv.Decode(stored.Value, &kept) != nil {

@@ -13,9 +13,7 @@ import (
 
 const (
 	VersionPrefix     = "version/"
-	begunPrefix       = "begun/"
-	sealedPrefix      = "sealed/"
-	delayedPrefix     = "delayed/"
+	endedPrefix       = "ended/"
 	owedPrefix        = "owed/"
 	rivalPrefix       = "rival/"
 	TablePrefix       = "table/"

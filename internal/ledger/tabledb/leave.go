@@ -28,9 +28,13 @@ func (t *Txn) StandingOf(site piece.Site) (mesh.Standing, error) {
 func (t *Txn) refuseIfRemoved(site piece.Site) error {
 	standing, err := t.StandingOf(site)
 	if err == nil && standing == mesh.Removed {
-		return fmt.Errorf("%w: site %s has been removed; load the files at another", core.ErrInvalid, site)
+		return siteRemoved(site)
 	}
 	return err
+}
+
+func siteRemoved(site piece.Site) error {
+	return fmt.Errorf("%w: site %s has been removed; load the files at another", core.ErrInvalid, site)
 }
 
 // admit is part of the write that opens a load at a site.

@@ -49,15 +49,6 @@ func RefuseOwing(site piece.Site, tables []string) error {
 		"or, if it has been switched off, use --force", core.ErrInvalid, site, strings.Join(commands[:min(len(commands), owedTablesNamed)], " and "))
 }
 
-// admitDebt is part of each write by which a site may come to owe files without opening a load.
-func admitDebt(t *Txn, site piece.Site) error {
-	standing, err := t.StandingOf(site)
-	if standing == mesh.Draining {
-		t.Put(core.GainedPrefix+string(site), true)
-	}
-	return err
-}
-
 // MarkDeclared keeps a site's failed loads open when its removal takes it out of the table's declaration.
 func MarkDeclared(failedLoads []FailedLoad, site piece.Site) []FailedLoad {
 	marked := slices.Clone(failedLoads)

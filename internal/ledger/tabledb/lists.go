@@ -95,7 +95,7 @@ type Listed struct {
 	Files []piece.File
 	// Discounted is for the caller to set: the LeavingNodes, without which it has found a copy of each of those.
 	Discounted []piece.Node
-	// EndsRun is too. It says that the load's command has no more to load, and that its site keeps no notice for the table.
+	// EndsRun is too. It says that the load's command has no more to load.
 	EndsRun bool
 	// Widenings are too. They are those that all the splits allow.
 	Widenings drift.Widenings

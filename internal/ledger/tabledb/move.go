@@ -18,7 +18,7 @@ func BeginMoves(ctx context.Context, l *Ledger, table string, heir piece.Node, c
 		ids[i] = LoadID(h.Id, h.Version)
 		loads[i] = Load{ID: ids[i], Site: heir.Site(), Loader: heir, Began: time.Now().UTC()}
 	}
-	return ids, l.begin(ctx, table, loads, func(History, Load) error { return nil })
+	return ids, l.beginEmpty(ctx, table, loads)
 }
 
 // TableOfLoad gives the id, and not the name, of a load's table.

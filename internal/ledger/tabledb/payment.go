@@ -11,8 +11,8 @@ import (
 // A payment is a command that has loaded all that it found, or has been refused files that the table has.
 type payment struct {
 	Run
-	// seen is a version that the table had before the command began to search. So no clock is needed to show that it came after a failure.
-	seen int64
+	// seen is a moment from before the command began to search. So no clock is needed to show that it came after a failure.
+	seen moment
 	// intact says that the table has lost no rows since then, so it still has all the command's files.
 	intact bool
 	// refused says that it has loaded nothing. Its files are then only those that the table had.
@@ -27,7 +27,7 @@ type payment struct {
 }
 
 func paymentOf(n Notice) payment {
-	p := payment{Run: n.Run, seen: versionIn(n.Announcement), paths: map[uint64]bool{}, versions: map[uint64]bool{}, searched: map[uint64]bool{}}
+	p := payment{Run: n.Run, seen: beginningOf(n.Announcement), paths: map[uint64]bool{}, versions: map[uint64]bool{}, searched: map[uint64]bool{}}
 	for _, f := range n.Found {
 		for _, file := range f.Listed {
 			p.paths[file.pathIn(f.Partition)], p.versions[file.stampIn(f.Partition)], p.versions[file.versionIn(f.Partition)] = true, true, true
@@ -84,7 +84,7 @@ func (p payment) pay(d Debt) Debt {
 		if p.refused && (part.Appends || part.Replaces) { // that command was to load its files even if the table had their bytes
 			return part
 		}
-		read := part.Noted <= p.seen
+		read := part.Noted <= int64(p.seen.position)
 		repeats := read && d.Loader != "" && d.Loader == p.LoaderName
 		// With --append, other bytes at a path are new rows, and no correction.
 		byVersion, byPath := read || p.intact, repeats && !part.Appends && !p.Appends && !p.refused
@@ -104,6 +104,6 @@ func (p payment) pay(d Debt) Debt {
 
 // missed reports whether the command would have paid more of its loader's debt if it had begun later.
 func (p payment) missed(left Debt) bool {
-	p.seen = math.MaxInt64
+	p.seen.position = math.MaxInt64
 	return left.Loader != "" && left.Loader == p.LoaderName && p.pay(left).size() < left.size()
 }

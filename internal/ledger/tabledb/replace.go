@@ -113,22 +113,13 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 
 // refuseNewerRows stops a replacement that would take out rows which came after its command began, unless it has their very files.
 // A command may begin several loads, and may search and read for hours before the first, so it is not enough that each load checks at its commit.
-func (c *comparison) refuseNewerRows(h History) error {
+func (c *comparison) refuseNewerRows() error {
 	if c.Run.Announcement == "" {
 		return nil
 	}
-	// An id may have a version from well before its command, since it is made without the leader.
-	seen := versionIn(c.Run.Announcement)
-	announced := seen
-	if announcement, open := h.Load(c.Run.Announcement); open {
-		announced = announcement.created
-	}
-	// And after an outage, the announcement may be written long after the command began. Between the two, the site's clock decides.
-	isNewer := func(load *Load) bool {
-		return load.FirstVersion() > announced || load.FirstVersion() > seen && !c.Run.Started.IsZero() && load.Committed.After(c.Run.Started)
-	}
+	began := beginningOf(c.Run.Announcement)
 	for _, f := range c.replacing {
-		if isNewer(f.load) && !f.Fingerprint.Empty && (f.offered == nil || !c.readAlike(f)) {
+		if !began.had(f.load, c.site) && !f.Fingerprint.Empty && (f.offered == nil || !c.readAlike(f)) {
 			return addedMeanwhile(f.unit())
 		}
 	}

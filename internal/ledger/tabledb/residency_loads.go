@@ -86,15 +86,6 @@ func CheckPartitionNames(regions piece.Regions, names []string) error {
 	return nil
 }
 
-// refuseRestrictedNames comes before anything that has the names of a load's partitions is stored.
-func refuseRestrictedNames(ctx context.Context, l *Ledger, id string, partitions []Partition) error {
-	regions, err := nearbyRegions(ctx, l, id)
-	if err != nil {
-		return err
-	}
-	return CheckPartitionNames(regions, PartitionNames(partitions))
-}
-
 // withoutRestrictedNames lets the notice of a load that will be refused for its partitions still hold jobs.
 func withoutRestrictedNames(regions piece.Regions, found []Finding) []Finding {
 	if !regions.Whole().Restricts() {

@@ -93,45 +93,63 @@ func unseal(t *Txn, h History, goes func(Seal) bool) (rest []Seal) {
 	return rest
 }
 
-// Seal records that a site has loaded all of a partition, which may be nothing.
+// Seal records that this site has loaded all of a partition, which may be nothing.
 // The site can load no more into it, unless the partition is dropped. It is refused after a load into the partition
 // has failed, since a script that loads and then seals may not have looked at the load's exit code.
-func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
-	return l.seal(ctx, table, seal, false)
+func (in *Intake) Seal(ctx context.Context, table, partition string) error {
+	return in.about(table).seal(ctx, partition, false)
 }
 
 // SealDespiteFailure is Seal for a site that means to do without the files of a failed load.
-func (l *Ledger) SealDespiteFailure(ctx context.Context, table string, seal Seal) error {
-	return l.seal(ctx, table, seal, true)
+func (in *Intake) SealDespiteFailure(ctx context.Context, table, partition string) error {
+	return in.about(table).seal(ctx, partition, true)
 }
 
-func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailure bool) error {
-	return l.update(ctx, func(t *Txn) error {
-		h, err := t.PeekHistory(TableID(table))
+func (e *errand) seal(ctx context.Context, partition string, despiteFailure bool) error {
+	return e.deliver(ctx, func(t *LogTxn, h History) error {
+		name, err := h.Latest().checkSeal(partition)
+		seal := Seal{e.Site(), name}
+		if err != nil || slices.Contains(h.seals, seal) {
+			return err
+		}
+		a, err := t.readAccount()
 		if err != nil {
 			return err
 		}
-		if err := checkFeeds(h, table, seal.Site); err != nil {
+		now := a.table()
+		if open, found := now.stillLoading(seal); found {
+			return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", core.ErrLoading, name, e.table, open.ID)
+		}
+		covers, newest := now.shutOutBy(seal), now.lastLoadUnder(seal)
+		if slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
+			if newest = max(newest, t.log.headRevision); !despiteFailure {
+				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", core.ErrInvalid, name, seal.Site)
+			}
+		}
+		event := Event{Sealed: name}
+		a.h = h.with(seal.Site, event)
+		a.strikeSettled()
+		a.save()
+		t.GuardAll()
+		t.putEvent(event)
+		return t.CheckSentAfter(newest)
+	})
+}
+
+// deliver runs a change by which the site says how far it has come.
+func (e *errand) deliver(ctx context.Context, change func(*LogTxn, History) error) error {
+	e.catchUp(ctx)
+	return e.change(ctx, func(t *LogTxn) error {
+		if t.log.Log.Gate.IsShut() {
+			return errShut
+		}
+		h, err := t.siteView()
+		if err != nil {
+			return err
+		} else if err := checkFeeds(h, e.table, e.Site()); err != nil {
 			return err
 		}
-		now := h.Latest()
-		name, err := now.checkSeal(seal.Partition)
-		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
-			if open, found := now.stillLoading(seal); found {
-				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", core.ErrLoading, seal.Partition, table, open.ID)
-			}
-			covers := now.shutOutBy(seal)
-			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
-				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", core.ErrInvalid, seal.Partition, seal.Site)
-			}
-			if err := t.CheckSentAfter(h.lastLoadUnder(seal)); err != nil {
-				return err
-			}
-			t.Put(sealKey(table, seal), seal)
-			t.Put(h.sealedKey(seal.Site), true)
-			return t.commute(h, h.begunKey(seal.Site))
-		}
-		return err
+		return change(t, h)
 	})
 }
 
@@ -152,19 +170,15 @@ func (t Table) shutOutBy(seal Seal) func(partition string) bool {
 	return func(partition string) bool { return sealed(partition) || Overlap(seal.Partition, partition) }
 }
 
-// lastLoadUnder is a revision by which the ledger had heard of all the loads, committed or failed, that a seal would cover.
-func (h History) lastLoadUnder(seal Seal) (revision int64) {
-	now := h.Latest()
-	covers := now.shutOutBy(seal)
-	if slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
-		revision = h.headRevision
-	}
-	for _, load := range slices.Backward(now.Loads) { // the newest first, so that few names are read
-		if load.Site == seal.Site && load.created > revision && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return covers(p.Name) }) {
-			revision = load.created
+// lastLoadUnder is a position by which the site's log had confirmed all the loads that a seal would cover.
+func (t Table) lastLoadUnder(seal Seal) (position int64) {
+	covers := t.shutOutBy(seal)
+	for _, load := range slices.Backward(t.Loads) { // the newest first, so that few names are read
+		if last := int64(load.Positions.Last); load.Site == seal.Site && load.Origin() == seal.Site && last > position && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return covers(p.Name) }) {
+			position = last
 		}
 	}
-	return revision
+	return position
 }
 
 // stillLoading finds an open load that a seal would shut out, so that jobs took the partition for complete without it.

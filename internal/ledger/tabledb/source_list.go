@@ -54,6 +54,14 @@ func (d SourceDraft) Writes() []clientv3.Op {
 	return []clientv3.Op{kv.Storing(core.Blob(d.SourceList).Key(d.owner, 0), d.value)}
 }
 
+// listing gives the value of Load.Listing.
+func (d SourceDraft) listing() []byte {
+	if _, isFile := d.File(); isFile {
+		return nil
+	}
+	return d.value
+}
+
 // put stores the list at this site, if it is a file.
 func (d SourceDraft) put(ctx context.Context, files Files) error {
 	if _, isFile := d.File(); !isFile {

@@ -390,6 +390,8 @@ type History struct {
 	index    *loadIndex
 	outlined *lastOutline
 	sums     *statSums
+	// withTail, in a site's view, has the latest version's loads and then those that only the site's log has.
+	withTail []Load
 }
 
 // All goes through the open loads, and then the committed ones.
@@ -402,7 +404,9 @@ func (h History) Latest() Table { return h.At(h.Version) }
 
 func (h History) At(version int64) Table {
 	t := Table{Version: version, Loading: h.open, Replaced: slices.Clip(h.replaced), index: h.index, outlined: h.outlined}
-	if h.index != nil && (version == h.Version || h.index.since <= version && version < h.Version) {
+	if h.withTail != nil && version == h.Version {
+		t.Loads = h.withTail
+	} else if h.index != nil && (version == h.Version || h.index.since <= version && version < h.Version) {
 		t.Loads = slices.Clip(h.index.loads[:committedBy(h.index.loads, version)])
 	} else {
 		t.Loads = slices.Clip(h.loadsAt(version))

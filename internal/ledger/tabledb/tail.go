@@ -7,6 +7,7 @@ package tabledb
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -22,8 +23,9 @@ type LogHead struct {
 	Gate Gate `cbor:"1,keyasint,omitzero"`
 	// Events are the oldest first. They stay until they have been published.
 	Events []Event `cbor:"2,keyasint,omitempty"`
-	// HasFailed says that the log may have debts.
-	HasFailed bool `cbor:"3,keyasint,omitempty"`
+	// HasFailed says that the log may have debts. Failed is where one last began or grew.
+	HasFailed bool           `cbor:"3,keyasint,omitempty"`
+	Failed    piece.Position `cbor:"4,keyasint,omitempty"`
 }
 
 // A Gate says whether a site may confirm loads of a table by itself.
@@ -109,6 +111,8 @@ type Intake struct {
 	// Log has the same records on the site's log. Only its store and its mirrors may be used.
 	Log       *Ledger
 	Publisher Publisher
+	// InReach reports whether the ledger is likely to take a write. Only waits that could be left out depend on it.
+	InReach func() bool
 
 	mirrors *lru.Cache[string, *tailMirror]
 }
@@ -118,7 +122,7 @@ func NewIntake(store kv.Store, ledger *Ledger) *Intake {
 	log := New(ledger.Core, ledger.Files)
 	log.Store, log.Sums, log.Proven, log.isLog = store, ledger.Sums, ledger.Proven, true
 	mirrors, _ := lru.New[string, *tailMirror](CachedTables) // fails only for a size below 1
-	return &Intake{Ledger: ledger, Log: &log, mirrors: mirrors}
+	return &Intake{Ledger: ledger, Log: &log, InReach: func() bool { return true }, mirrors: mirrors}
 }
 
 // Site is the log's.
@@ -127,13 +131,31 @@ func (in *Intake) Site() piece.Site { return in.Ledger.Self.Node().Site() }
 // A tailMirror is what a node keeps of a table's log, besides the mirror of its loads.
 type tailMirror struct {
 	latch core.Latch
+	debts *core.Mirror[Debt]
+
+	mu sync.Mutex
+	// index has so many published loads, which are those of a version, and then a tail.
+	index     *indexBuilder
+	published int
+	version   int64
+}
+
+func (in *Intake) mirrorOf(id string) *tailMirror {
+	if m, ok := in.mirrors.Get(id); ok {
+		return m
+	}
+	m := &tailMirror{latch: core.NewLatch(), debts: newDebtMirror(id)}
+	if earlier, ok, _ := in.mirrors.PeekOrAdd(id, m); ok {
+		return earlier
+	}
+	return m
 }
 
 // A LogTxn is one try at a read or a change of a table's records in a site's log. It guards nothing unless it is told to.
 type LogTxn struct {
 	*Txn
-	in  *Intake
-	log History
+	errand *errand
+	log    History
 }
 
 func (in *Intake) open(t *Txn, id string) (*LogTxn, error) {
@@ -142,35 +164,37 @@ func (in *Intake) open(t *Txn, id string) (*LogTxn, error) {
 		log.Log.Events = slices.Clone(log.Log.Events)
 		log.Log.Events[n-1].At = piece.Position(log.headRevision)
 	}
-	return &LogTxn{Txn: t, in: in, log: log}, err
+	return &LogTxn{Txn: t, log: log}, err
 }
 
 // Read goes by the log's leader, so it shows every write that had ended before the call.
-func (in *Intake) Read(ctx context.Context, tableID string) (Tail, error) {
-	return view(ctx, in.Log, func(raw *Txn) (Tail, error) {
-		t, err := in.open(raw, tableID)
-		if err != nil {
-			return Tail{}, err
-		}
-		return t.Tail()
+func (in *Intake) Read(ctx context.Context, tableID string) (tail Tail, err error) {
+	e := &errand{Intake: in, id: tableID}
+	err = e.read(ctx, func(t *LogTxn) (err error) {
+		tail, err = t.Tail()
+		return err
 	})
+	return tail, err
 }
 
 // Change runs a change as kv.Store.Update does. So what it reads is current only if it writes nothing, or as far as it guards.
 func (in *Intake) Change(ctx context.Context, tableID string, change func(*LogTxn) error) error {
-	return in.Log.update(ctx, func(raw *Txn) error {
-		t, err := in.open(raw, tableID)
-		if err != nil {
-			return err
-		}
-		return change(t)
-	})
+	e := &errand{Intake: in, id: tableID}
+	return e.change(ctx, change)
 }
 
-// Tail reads no more from the log, unless the site has debts.
+// Tail reads no more, unless the site has debts. The ledger's nearest member then says which of them have been settled.
 func (t *LogTxn) Tail() (Tail, error) {
 	h := t.log
-	return Tail{ID: h.Id, Name: h.Name, Position: piece.Position(t.Revision), Changed: piece.Position(h.Version), LogHead: h.Log, Loads: slices.Clip(h.Committed), Open: h.open}, nil
+	tail := Tail{ID: h.Id, Name: h.Name, Position: piece.Position(t.Revision), Changed: piece.Position(h.Version), LogHead: h.Log, Loads: slices.Clip(h.Committed), Open: h.open}
+	if !h.Log.HasFailed {
+		return tail, nil
+	}
+	a, err := t.readAccount()
+	if err == nil {
+		tail.Owed = a.summary()
+	}
+	return tail, err
 }
 
 // GuardAll has the change fail if anything about the table has been written since its read.
@@ -179,40 +203,13 @@ func (t *LogTxn) GuardAll() { t.Guard(VersionPrefix+t.log.Id, t.log.Version) }
 // GuardHead has it fail if the gate or the events have changed, or a load has failed.
 func (t *LogTxn) GuardHead() { t.Guard(TablePrefix+t.log.Id, t.log.headRevision) }
 
-// PutHead guards the head, and writes it. Every offer, commit and seal that is under way then reads the log again. Call it once in a change.
+// PutHead guards the head, and writes it. Every offer, commit and seal that is under way then reads the log again.
 func (t *LogTxn) PutHead(table string, head LogHead) {
 	t.GuardHead()
 	t.Put(TablePrefix+t.log.Id, Head{Name: table, Log: head})
+	t.log.Name, t.log.Log = table, head
 	t.touch(t.log.Head)
 }
 
 // Trim deletes the record of a load that has been published. The change must also raise the gate's Floor to where the ledger has it.
 func (t *LogTxn) Trim(load Load) { t.Delete(loadKey(t.log.Id, load.ID)) }
-
-// EndCommitted ends an open load that the ledger now has, and pays its debts. It leaves the head to the caller.
-func (t *LogTxn) EndCommitted(id piece.Owner) error { return nil }
-
-// OweUnknown records a debt that only `braid forgo` ends. The empty name stands for all partitions.
-// It writes the head, so the change must not.
-func (t *LogTxn) OweUnknown(table string, partitions []string, why string) error { return nil }
-
-// A Staged is a load whose splits and lists are stored, and that only lacks its commit.
-type Staged struct {
-	Table string
-	// Load is as it is to be recorded, but for what the commit decides.
-	Load Load
-
-	open    Load
-	sources []Source
-	draft   SourceDraft
-	listed  Listed
-}
-
-// Secure copies a long list of files to a second site. It must come before CommitIn.
-func (s Staged) Secure(ctx context.Context, files Files) error { return s.draft.Secure(ctx, files) }
-
-// CommitIn checks the load against the ledger, which must have all of the site's earlier loads, and writes it there with the table's version.
-// It writes nothing if the ledger has the load already.
-func (s Staged) CommitIn(t *Txn) (Load, error) {
-	return t.commitLoad(Loading{Table: s.Table, Site: s.open.Site, Sources: s.sources}, s.Load, s.listed, nil)
-}

@@ -28,26 +28,16 @@ type Watermark struct {
 // WaitsByPartitions reports whether the names of the table's partitions decide which sites are late.
 func (d Declaration) WaitsByPartitions() bool { return !d.Irregular && d.Watermark.Column == "" }
 
-// Watermarks records what sites say of theirs.
-type Watermarks struct{ Ledger *Ledger }
-
-// State records that a site has delivered every row whose time is before through. Unlike a seal, that shuts out no load.
+// DeliveredThrough records that this site has delivered every row whose time is before through. Unlike a seal, that shuts out no load.
 // An earlier time than the last changes nothing, so an old night's script may run again.
-func (w Watermarks) State(ctx context.Context, table string, site piece.Site, through time.Time) error {
-	if through.Sub(w.Ledger.Latest()) > farthestThrough {
+func (in *Intake) DeliveredThrough(ctx context.Context, table string, through time.Time) error {
+	if through.Sub(in.Ledger.Latest()) > farthestThrough {
 		return fmt.Errorf("%w: %s is more than two days ahead; give a time that has come, or seal the dates that will have no rows", core.ErrInvalid, through.Format(time.DateTime))
 	}
-	return w.Ledger.update(ctx, func(t *Txn) error {
-		h, err := t.PeekHistory(TableID(table))
-		if err != nil {
-			return err
+	return in.about(table).deliver(ctx, func(t *LogTxn, h History) error {
+		if through.After(h.Through[in.Site()]) {
+			t.putEvent(Event{Through: through.UTC()})
 		}
-		if err := checkFeeds(h, table, site); err != nil || !through.After(h.Through[site]) {
-			return err
-		}
-		h.Through = withThrough(h.Through, site, through.UTC())
-		t.Guard(VersionPrefix+h.Id, h.Version)
-		t.extend(h.Head)
 		return nil
 	})
 }

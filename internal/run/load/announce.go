@@ -20,7 +20,7 @@ import (
 	"braid/client"
 )
 
-// lastWordLimit gives a node time to find the ledger out of reach, and to keep the outcome on the site's disks instead.
+// lastWordLimit gives the site's log time to choose a new leader.
 const lastWordLimit = 20 * time.Second
 
 // A notice speaks for one command.
@@ -53,8 +53,8 @@ func announce(ctx context.Context, c *client.Client, spec Spec, id string) (n *n
 	n.paths = slices.Compact(slices.Sorted(slices.Values(n.paths)))
 	var open *client.Load
 	if id == "" {
-		if open, err = c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table}); err == nil {
-			n.command.Id, n.command.Started = open.Load.Id, open.Load.Started
+		if open, err = c.AnnounceLoad(ctx, &api.AnnounceLoadRequest{Table: n.table, Command: n.command}); err == nil {
+			n.command.Id = open.Load.Id
 		}
 	}
 	if err == nil {
@@ -74,7 +74,7 @@ func (n *notice) tell(ctx context.Context, stage api.LoadStage) (*client.Load, e
 	return n.client.AnnounceLoad(ctx, n.request(stage))
 }
 
-// tellFound does not wait for the answer, since the ledger takes notices in any order.
+// tellFound does not wait for the answer, since the site takes notices in any order.
 func (n *notice) tellFound(ctx context.Context) {
 	named := n.told
 	req := n.request(api.LoadStage_FOUND)

@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,28 +12,10 @@ import (
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/tabledb"
-	"braid/internal/serve/auth"
-	"braid/internal/storage/outbox"
 )
 
-const (
-	// announcePatience is how long a notice waits for the ledger before the site keeps it. That loses nothing, so it can be short.
-	announcePatience = 3 * time.Second
-	// idPatience is all that a loader's first request waits for a voter, since its command cannot be recorded until it has an id.
-	idPatience = 300 * time.Millisecond
-)
-
-// earliestNow is a time before which no node of the site will say that a later load was committed.
-// A node that cannot tell whether its clock is ahead of theirs gives one from long ago.
-func earliestNow(ctx context.Context, s *Service) time.Time {
-	if len(s.Mesh.Roster()) > 1 {
-		_ = s.Ledger.CheckClock(ctx) // an earlier comparison still holds
-		if !s.Ledger.IsSureOfTime() {
-			return time.Unix(1, 0)
-		}
-	}
-	return s.Ledger.Now()
-}
+// announcePatience is all that a notice waits for the ledger, which has the last word only on the name of a new table.
+const announcePatience = 3 * time.Second
 
 // AnnounceLoad records how far a loader's command has come. Neither a full ledger nor a drain refuses that: the
 // record is small, and those are just when a load fails and jobs must hear of it.
@@ -47,44 +28,18 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
 		return nil, invalid("%d is no stage of a load", req.Stage)
 	}
-	if run.Announcement == "" {
-		briefly, cancel := context.WithTimeout(ctx, idPatience)
-		defer cancel()
-		started := make(chan time.Time, 1)
-		go func() { started <- earliestNow(briefly, s) }()
-		id := s.Ledger.NewRun(briefly, req.Table)
-		return &api.Load{Id: string(id), Table: req.Table, Site: req.Site, Started: timeOf(<-started)}, nil
-	}
-	patience := cmp.Or(s.AnnouncePatience, announcePatience)
-	if req.Stage == api.LoadStage_LOADED {
-		// Earlier commands' notices come first, so that the answer tells of them. If they are slow, they may hold jobs until the next command.
-		flushing, cancel := context.WithTimeout(ctx, patience)
-		if errors.Is(outbox.Ask(flushing, s.Mesh, s.site, req.Table), outbox.ErrKept) {
-			_ = outbox.Flush(flushing, s.Mesh, s.site, req.Table)
-		}
-		cancel()
-	}
-	briefly, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := patiently(ctx)
 	defer cancel()
-	user := auth.From(ctx)
-	pendingNotice := outbox.PendingNotice{User: user.Name, Administrator: user.May(auth.Administer), Notice: tabledb.Notice{
-		Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: tabledb.Stage(req.Stage), Found: found, Covered: req.Covered,
-	}}
-	var left tabledb.Balance
-	err := s.recordAs(briefly, pendingNotice, func() (err error) {
-		left, err = s.Ledger.Announce(briefly, pendingNotice.Notice)
-		return err
-	})
-	if err != nil && !errors.As(err, new(outbox.Refusal)) {
-		// Nobody hears the answer to a kept notice, so this is the only chance to ask for one more run.
-		left, err = tabledb.Balance{Again: left.Again}, s.Outbox.Keep(context.WithoutCancel(ctx), pendingNotice)
+	if run.Announcement == "" {
+		id, err := s.Ledger.Log.NewRun(ctx, req.Table, run.Replaces)
+		return &api.Load{Id: string(id), Table: req.Table, Site: req.Site}, err
 	}
-	if refusal, refused := errors.AsType[outbox.Refusal](err); refused {
-		err = refusal.Err
+	if err := checkAnnouncedName(ctx, s, req); err != nil {
+		return nil, err
 	}
-	if err == nil && req.Stage == api.LoadStage_GAVE_UP && s.Outbox.IsScarce(pendingNotice) {
-		err = connect.NewError(connect.CodeDataLoss, fmt.Errorf("this failure could not be recorded on enough of the site's nodes, so while %s "+
-			"is out of their reach it may hold no job and stop no seal; hold both back until this command has succeeded", s.Mesh.Self()))
+	left, err := s.Ledger.Log.Announce(ctx, tabledb.Notice{Run: run, Table: req.Table, Loader: s.Mesh.Self(), Stage: tabledb.Stage(req.Stage), Found: found, Covered: req.Covered})
+	if err == nil && (left.Paid || req.Stage == api.LoadStage_GAVE_UP) {
+		awaitPublisher(ctx, s.Ledger, req.Table)
 	}
 	notes := each(left.Owing, func(o tabledb.Owing) string {
 		return fmt.Sprintf("jobs still wait for a failed load: %s; to do without that, run `%s`", o, tabledb.ForgoCommand(req.Table, o.Loader, o.Partition))
@@ -92,37 +47,24 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	return &api.Load{Id: string(run.Announcement), Table: req.Table, Site: req.Site, Notes: slices.Compact(notes), Again: string(left.Again)}, err
 }
 
-// recordAs has notices recorded once it has checked the table's name for the user who sent them, however long ago, since an announcement takes the name.
-//
-// A table's failures take little room, but there is no end of new tables. So a full ledger leaves a first load's notice
-// with its site, which keeps only so many, until there is room.
-func (s *Service) recordAs(ctx context.Context, pendingNotice outbox.PendingNotice, record func() error) error {
-	if known, err := s.Ledger.Local().HasTable(ctx, pendingNotice.Table); err == nil && !known {
-		if err := s.checkLedgerQuota(ctx); err != nil {
-			return err
-		}
+// checkAnnouncedName refuses a name that no load may have. If the ledger does not answer, the notice is recorded all the same,
+// since the command will then fail, and must owe its files. So is one whose load will be refused for the name's spelling.
+func checkAnnouncedName(ctx context.Context, s *Service, req *api.AnnounceLoadRequest) error {
+	if !s.Ledger.Log.InReach() {
+		return nil
 	}
-	user := auth.User{Name: pendingNotice.User}
-	if pendingNotice.Administrator {
-		user.Roles = []auth.Role{auth.Administer}
+	ctx, cancel := context.WithTimeout(ctx, announcePatience)
+	defer cancel()
+	if err := checkFreeForTable(ctx, s, req.Table); err != nil && connect.CodeOf(coded(err)) != connect.CodeUnavailable {
+		return err
 	}
-	err := checkFreeForTable(auth.With(ctx, user), s, pendingNotice.Table) // a load that is refused for its spelling still owes its rows
-	if err == nil {
-		err = record()
-	}
-	if err != nil && connect.CodeOf(coded(err)) != connect.CodeUnavailable {
-		return outbox.Refusal{Err: err}
-	}
-	return err
+	return nil
 }
 
 func parseRun(table string, command *api.LoadCommand) (tabledb.Run, error) {
 	run := tabledb.Run{Announcement: piece.Owner(command.GetId()), LoaderName: command.GetLoader(), Appends: command.GetAppends(), Replaces: command.GetReplaces()}
 	if run.Announcement != "" && !tabledb.IsRunOf(run.Announcement, table) {
 		return run, invalid("a load's command needs an id that AnnounceLoad gave for its table")
-	}
-	if started := command.GetStarted(); started != nil {
-		run.Started = started.AsTime()
 	}
 	return run, tabledb.CheckLoaderName(run.LoaderName)
 }

@@ -23,7 +23,7 @@ func dateNotes(ctx context.Context, l *ledger.Ledger, name string, site piece.Si
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	table, err := l.Table(ctx, name)
+	table, err := l.Local().Table(ctx, name)
 	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return nil
 	}

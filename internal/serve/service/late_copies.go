@@ -42,7 +42,7 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 					res, err = next(submission.Within(ctx), req)
 				}
 			case slices.Contains(unaimed, req.Spec().Procedure):
-				if err = s.admit(ctx, call); err == nil {
+				if err = s.admit(ctx, req, call); err == nil {
 					res, err = next(call.Within(ctx), req)
 				}
 			case call.Aimed:
@@ -60,7 +60,7 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 			}
 			ctx, cancel := patiently(ctx)
 			defer cancel()
-			if err := s.Ledger.Answer(ctx, call, err != nil); err != nil {
+			if err := fenceOf(s.Ledger, req).Answer(ctx, call, err != nil); err != nil {
 				return nil, err
 			}
 			return res, err
@@ -123,10 +123,24 @@ func (s *Service) admitSubmission(ctx context.Context, submission ledger.Submiss
 	return s.Ledger.AdmitSubmission(ctx, submission)
 }
 
-func (s *Service) admit(ctx context.Context, call core.Call) error {
+// fenceOf gives the store that a change is written to, and that records its answer.
+func fenceOf(l *ledger.Ledger, req connect.AnyRequest) *core.Ledger {
+	if procedure := req.Spec().Procedure; procedure == api.BraidSealProcedure || procedure == api.BraidForgoProcedure {
+		return &l.Log.Log.Core
+	}
+	return &l.Core
+}
+
+func (s *Service) admit(ctx context.Context, req connect.AnyRequest, call core.Call) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	return s.Ledger.Admit(ctx, call)
+	fence := fenceOf(s.Ledger, req)
+	if fence != &s.Ledger.Core {
+		if err := fence.FollowCalls(ctx, &s.Ledger.Core, call); err != nil {
+			return err
+		}
+	}
+	return fence.Admit(ctx, call)
 }
 
 // onlyAsks is for the procedures that can also be used to read, as that of the policy is with an empty request.

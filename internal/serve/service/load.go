@@ -19,12 +19,12 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/decide/permit"
 	"braid/internal/kernel"
+	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/deal"
 	"braid/internal/storage/keep"
-	"braid/internal/storage/outbox"
 )
 
 const (
@@ -51,7 +51,10 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	offer.HasHealed, offer.Covered = req.HasHealed, req.Covered
 	beginning, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
-	begun, err := s.Ledger.BeginLoad(beginning, req.Table, s.Mesh.Self(), offer)
+	begun, err := s.Ledger.Log.BeginLoad(beginning, req.Table, s.Mesh.Self(), offer)
+	if errors.Is(err, core.ErrInvalid) {
+		awaitPublisher(ctx, s.Ledger, req.Table)
+	}
 	if err != nil || begun.ID == "" {
 		return &api.BeginLoadResponse{Notes: begun.Notes, Expired: int64(begun.Expired)}, err
 	}
@@ -92,10 +95,11 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	waiver := tabledb.Waiver{Partitions: req.Partitions, Loader: req.Loader}
 	silent, err := s.silentLoads(ctx, req.Table, waiver)
 	if err == nil {
-		err = s.Ledger.Forgo(ctx, req.Table, s.site, waiver, silent...)
+		err = s.Ledger.Log.Forgo(ctx, req.Table, waiver, silent...)
 	}
 	if err == nil {
-		err = releaseUnloaded(ctx, s.Ledger, req.Table)
+		awaitPublisher(ctx, s.Ledger, req.Table)
+		err = releaseUnloaded(core.ApartFromCall(ctx), s.Ledger, req.Table)
 	}
 	if !errors.As(err, new(core.OvertakenError)) { // which only asks the client to send it again
 		auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions, "loader", req.Loader)
@@ -106,10 +110,7 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 // silentLoads lists this site's open loads that a waiver selects, and whose loaders have gone. Those would otherwise
 // become failures a minute later, and hold jobs again.
 func (s *Service) silentLoads(ctx context.Context, table string, waiver tabledb.Waiver) ([]piece.Owner, error) {
-	if err := outbox.Flush(ctx, s.Mesh, s.site, table); err != nil {
-		return nil, err
-	}
-	open, err := s.Ledger.OpenLoadsIn(ctx, table, s.site, waiver)
+	open, err := s.Ledger.Log.OpenLoadsIn(ctx, table, waiver)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +143,7 @@ func (s *Service) findLoad(ctx context.Context, load *api.Load) (_ tabledb.Load,
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	found, err := s.Ledger.Local().Load(ctx, piece.Owner(load.Id))
+	found, err := s.Ledger.Log.Load(ctx, piece.Owner(load.Id))
 	if err == nil && found.Site != s.site {
 		err = invalid("%s is another site's", load.Id)
 	}
@@ -173,32 +174,49 @@ func (s *Service) ListSplits(ctx context.Context, req *api.ListSplitsRequest) (*
 // CommitLoad adds all of a load's splits to the table, or none.
 func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*api.Done, error) {
 	load, open, err := s.findLoad(ctx, req.Load)
-	if err != nil || !open {
-		return new(api.Done), err
-	}
-	listed, err := s.writeList(ctx, req)
 	if err != nil {
 		return nil, err
+	} else if open {
+		if load, err = s.commit(ctx, load, req); err != nil {
+			return nil, err
+		}
 	}
-	if err := s.confirm(ctx, piece.Owner(req.Load.Id), &listed); err != nil {
-		return nil, err
+	awaitPublisher(ctx, s.Ledger, req.Load.Table)
+	if load.Judged != 0 { // the site's log has confirmed it, and needs no other site
+		return new(api.Done), nil
 	}
-	listed.Widenings = slices.Sorted(slices.Values(req.Widenings))
-	if req.EndsCommand { // a kept notice may be a debt, which only the command's own notice of success would pay
-		asking, cancel := context.WithTimeout(ctx, idPatience)
-		listed.EndsRun = outbox.Ask(asking, s.Mesh, s.site, req.Load.Table) == nil
-		cancel()
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return new(api.Done), s.Ledger.AwaitSecondSite(ctx)
+}
+
+func (s *Service) commit(ctx context.Context, load tabledb.Load, req *api.CommitLoadRequest) (tabledb.Load, error) {
+	listed, err := s.writeList(ctx, req)
+	if err != nil {
+		return load, err
 	}
+	// An open load does not hold its table's name, so a job may have taken that since a first load began.
+	if err := cmp.Or(s.confirm(ctx, load.ID, &listed), checkFreeForTable(ctx, s, req.Load.Table)); err != nil {
+		return load, err
+	}
+	listed.Widenings, listed.EndsRun = slices.Sorted(slices.Values(req.Widenings)), req.EndsCommand
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(load.Sum().Files)*patiencePerEntry)
 	defer cancel()
 	begun := tabledb.Loading{ID: load.ID, Table: req.Load.Table}
 	copy(begun.SourcesHash[:], req.Load.SourcesHash)
 	crash.LoadConfirmed.Reach()
-	_, err = s.Ledger.CommitListed(ctx, begun, listed)
+	load, err = s.Ledger.Log.CommitListed(ctx, begun, listed)
 	if crash.LoadCommitted.Reach(); errors.Is(err, tabledb.ErrLeaving) { // the loader then asks again
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+		return load, connect.NewError(connect.CodeUnavailable, err)
 	}
-	return new(api.Done), err
+	return load, err
+}
+
+// awaitPublisher follows a write to the site's log, so that the user's next command finds that in the ledger. No answer depends on it.
+func awaitPublisher(ctx context.Context, l *ledger.Ledger, table string) {
+	if l.Log.InReach() {
+		l.Log.Publishing.AwaitDue(ctx, tabledb.TableID(table))
+	}
 }
 
 // writeList stores the index of the splits that a commit names.
@@ -260,18 +278,23 @@ func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, erro
 func (s *Service) AbortLoad(ctx context.Context, req *api.AbortLoadRequest) (*api.Done, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	switch load, open, err := s.findLoad(ctx, req.Load); {
+	load, open, err := s.findLoad(ctx, req.Load)
+	switch log := s.Ledger.Log; {
 	case errors.Is(err, core.ErrNotFound) && req.KeepSplits:
 		return new(api.Done), nil
 	case errors.Is(err, core.ErrNotFound):
-		return new(api.Done), s.Ledger.ReleaseInterrupted(ctx, piece.Owner(req.Load.Id), s.site)
+		return new(api.Done), log.ReleaseInterrupted(ctx, piece.Owner(req.Load.Id))
 	case err != nil || !open:
 		return new(api.Done), err
 	case req.KeepSplits:
-		return new(api.Done), s.Ledger.InterruptLoad(ctx, load.ID)
+		err = log.InterruptLoad(ctx, load.ID)
 	default:
-		return new(api.Done), s.Ledger.AbandonLoad(ctx, load.ID)
+		err = log.AbandonLoad(ctx, load.ID)
 	}
+	if err == nil {
+		awaitPublisher(ctx, s.Ledger, req.Load.Table)
+	}
+	return new(api.Done), err
 }
 
 func parseAll[From, To any](from []From, parse func(From) (To, error)) (to []To, err error) {

@@ -70,14 +70,12 @@ func isOwnRemoval(s *Service, req connect.AnyRequest) bool {
 
 func confirmsChange(s *Service, req connect.AnyRequest, answer any) bool {
 	switch req.Spec().Procedure {
-	case api.BraidBeginLoadProcedure: // without a load, it says that an earlier one has all the files
-		return answer.(*api.BeginLoadResponse).GetLoad() == nil
 	case api.BraidAttachProcedure: // without a location, it only says how far it has come
 		return answer.(*api.AttachResponse).GetLocation() != ""
 	case api.BraidRemoveProcedure: // a node that has removed itself can ask no other
 		return !isOwnRemoval(s, req)
-	case api.BraidCommitLoadProcedure, api.BraidDetachProcedure, api.BraidRevertProcedure, api.BraidDropProcedure,
-		api.BraidSealProcedure, api.BraidDeclareProcedure, api.BraidRetainProcedure, api.BraidForgoProcedure,
+	case api.BraidDetachProcedure, api.BraidRevertProcedure, api.BraidDropProcedure,
+		api.BraidDeclareProcedure, api.BraidRetainProcedure,
 		api.BraidCancelProcedure, api.BraidRetryProcedure, api.BraidKeepProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure, api.BraidCopyByProcedure,
 		api.BraidSetUserProcedure, api.BraidRevokeUserProcedure, api.BraidCapPriorityProcedure, api.BraidGiveNameProcedure:
 		return !onlyAsks(req)

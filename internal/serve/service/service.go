@@ -1,7 +1,7 @@
 // Package service answers the public API, at every node.
 //
 // It keeps no state of its own: a client may send any request, or repeat it, to
-// any node. What must last goes to the ledger, or to the stores of this site's
+// any node. What must last goes to the ledger, to this site's log, or to the stores of this site's
 // nodes. Only loading, attaching and sealing depend on which site is asked.
 package service
 
@@ -29,7 +29,6 @@ import (
 	"braid/internal/serve/membership"
 	"braid/internal/serve/survey"
 	"braid/internal/source/origin"
-	"braid/internal/storage/outbox"
 	"braid/internal/storage/store"
 )
 
@@ -66,10 +65,6 @@ type Config struct {
 	Survey  *survey.Surveyor
 	// Selector runs the queries that need no job.
 	Selector *direct.Selector
-	// Outbox keeps what loaders announce while the ledger is out of reach.
-	Outbox *outbox.Outbox
-	// AnnouncePatience, if set, replaces announcePatience, so that a test can choose which way a notice goes.
-	AnnouncePatience time.Duration
 	// BackUp writes a copy of the ledger.
 	BackUp func(context.Context, io.Writer) error
 	// Programs says whether this node runs users' programs.
@@ -106,10 +101,6 @@ func Register(config Config) Binder {
 	s.outputs, _ = lru.New[tabledb.JobID, *api.Relation](cachedOutputs)
 	s.readings, _ = lru.New[reading, time.Time](auditedReads)
 	s.reader = load.NewReader(s.Mesh, s.Store, s.Pool, s.Places)
-	s.Outbox.Serve(func(ctx context.Context, kept []outbox.PendingNotice) error {
-		batch := tabledb.Batch(each(kept, func(n outbox.PendingNotice) tabledb.Notice { return n.Notice }))
-		return s.recordAs(ctx, kept[0], func() error { return batch.Record(ctx, &s.Ledger.TableDB) })
-	})
 	mesh.Serve(s.Mesh, readFilesMethod, s.readFilesHere)
 	serveCatchUp(s.Mesh, s.Ledger)
 	if err := checkProcedures(procedures); err != nil {

@@ -164,7 +164,7 @@ func claimForLoads(ctx context.Context, l *ledger.Ledger, name string) error {
 
 // releaseUnloaded gives back a name that only failed loads have reserved, once those have all been given up.
 func releaseUnloaded(ctx context.Context, l *ledger.Ledger, name string) error {
-	if unused, err := l.IsUnused(ctx, name); !unused || err != nil {
+	if unused, err := l.Local().IsUnused(ctx, name); !unused || err != nil {
 		return err
 	}
 	return owners(l).Update(ctx, ownerKey(name), func(owner *string) (*string, error) {

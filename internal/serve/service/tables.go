@@ -16,7 +16,6 @@ import (
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/keep"
-	"braid/internal/storage/outbox"
 )
 
 // Tables lists the tables, with their rows and bytes by site.
@@ -156,26 +155,26 @@ func (s *Service) checkDeclaredColumns(ctx context.Context, name string, d table
 }
 
 // Seal says that this site has loaded all of a partition, or all rows before some time.
-func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, error) {
+func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (_ *api.Done, err error) {
 	if err := cmp.Or(s.checkSite(req.Site), checkPartition(req.Partition)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	if err := outbox.Flush(ctx, s.Mesh, s.site, req.Table); err != nil {
-		return nil, err
+	switch log := s.Ledger.Log; {
+	case req.Through != nil && (req.Partition != "" || !req.Through.IsValid()):
+		return nil, invalid("give either a partition or a valid time")
+	case req.Through != nil:
+		err = log.DeliveredThrough(ctx, req.Table, req.Through.AsTime())
+	case req.DespiteFailure:
+		err = log.SealDespiteFailure(ctx, req.Table, req.Partition)
+	default:
+		err = log.Seal(ctx, req.Table, req.Partition)
 	}
-	if req.Through != nil {
-		if req.Partition != "" || !req.Through.IsValid() {
-			return nil, invalid("give either a partition or a valid time")
-		}
-		return new(api.Done), tabledb.Watermarks{Ledger: &s.Ledger.TableDB}.State(ctx, req.Table, s.site, req.Through.AsTime())
+	if err == nil {
+		awaitPublisher(ctx, s.Ledger, req.Table)
 	}
-	seal := s.Ledger.Seal
-	if req.DespiteFailure {
-		seal = s.Ledger.SealDespiteFailure
-	}
-	return new(api.Done), seal(ctx, req.Table, tabledb.Seal{Site: s.site, Partition: req.Partition})
+	return new(api.Done), err
 }
 
 const maxPartition = tabledb.LongestPartition

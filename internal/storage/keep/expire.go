@@ -14,7 +14,6 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
-	"braid/internal/storage/outbox"
 )
 
 const (
@@ -31,45 +30,6 @@ func (k *Keeper) InCharge() bool {
 	return i >= 0 && sites[i] == k.site
 }
 
-// abandon gives up this site's loads that nobody renews. The ledger's write decides
-// between that and a late commit.
-func (t *leadership) abandon(ctx context.Context, policy Policy) error {
-	changes := t.loadChanges.Load()
-	if changes == t.noOpenLoad.changes && time.Since(t.noOpenLoad.at) < tidyEvery {
-		return nil
-	}
-	open, err := t.Ledger.Local().OpenLoads(ctx)
-	var mine []piece.Owner
-	for _, load := range open {
-		if load.Site == t.site {
-			mine = append(mine, load.ID)
-		}
-	}
-	now := time.Now()
-	if t.noOpenLoad = (look{}); len(mine) == 0 && err == nil {
-		t.noOpenLoad = look{changes, now}
-	}
-	t.mu.Lock()
-	t.idle = t.idle.see(now, mine)
-	idle := slices.DeleteFunc(mine, func(load piece.Owner) bool { return t.idle.length(now, load) < policy.IdleLoad })
-	t.mu.Unlock()
-	if len(idle) > 0 {
-		// A loader that has ended renews nothing, and the notice of its success may still be on the site's disks. Jobs wait for that anyway.
-		untold, _ := outbox.Tables(ctx, t.Mesh, t.site) // if the site cannot say, the notice takes the debt back later
-		idle = slices.DeleteFunc(idle, func(load piece.Owner) bool {
-			return slices.ContainsFunc(untold, func(table string) bool { return tabledb.IsRunOf(load, table) })
-		})
-	}
-	for _, load := range idle {
-		slog.Info("giving up a load whose loader has gone", "load", load)
-		// The loader may be back long before the ledger is.
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		err = errors.Join(err, t.Ledger.InterruptLoad(ctx, load))
-		cancel()
-	}
-	return err
-}
-
 // expire applies the policy to outputs and to the history, and each table's own to its partitions.
 func (t *leadership) expire(ctx context.Context, policy Policy) error {
 	if !t.InCharge() {
@@ -79,25 +39,15 @@ func (t *leadership) expire(ctx context.Context, policy Policy) error {
 	// Looking goes through every record, which was measured at 40 ms with ninety nights kept. So while
 	// nothing changes it is done once a minute, or as often as the policy's shortest time calls for.
 	now, changes := time.Now(), t.changes.Load()
-	release := now.Sub(t.released) >= min(tidyEvery, policy.InterruptedLoad/10)
 	tidy := now.Sub(t.tidied) >= min(tidyEvery, policy.Replaced, policy.Backups) // old rows go as promptly as old outputs
 	due := tidy || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History) || changes != t.expired.changes || len(t.replaced) > 0
-	if !release && !due {
+	if !due {
 		return nil
 	}
 	// This node's own clock only measures spells. Without an agreed time, the zero one makes nothing old.
 	agreed, err := Now(ctx, t.Mesh, t.Ledger)
 	if err != nil && !errors.Is(err, ErrNoTime) {
 		return err
-	}
-	if release {
-		if err := t.Ledger.ExpireInterrupted(ctx, agreed.At.Add(-policy.InterruptedLoad)); err != nil {
-			return err
-		}
-		t.released = now
-	}
-	if !due {
-		return nil
 	}
 	if err := t.expireJobs(ctx, policy, agreed.At); err != nil {
 		return err

@@ -100,7 +100,9 @@ type leadership struct {
 	replaced         spells[tabledb.JobID]
 	unclaimed        spells[tabledb.JobID] // the programs that have no job
 	tidied, released time.Time
-	toCompact        checkpoint
+	// quiet has the position at which each table of the site's log was seen to have no open load.
+	quiet     map[string]piece.Position
+	toCompact checkpoint
 
 	mu   sync.Mutex
 	idle spells[piece.Owner]
@@ -226,7 +228,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	for name, duty := range map[string]func(context.Context, Policy) error{
 		"check this site's files": t.audit, "name this site's copies": t.adopt, "watch the other sites": t.watch,
 		"replace lost copies": mend(rescue), "replace absent copies": mend(relocate), "drop surplus copies": mend(trim),
-		"give up idle loads": t.abandon, "expire": t.expire, "free space in the ledger": t.reclaim,
+		"give up idle loads": t.abandon, "tidy the site's log": t.tidyLog, "expire": t.expire, "free space in the ledger": t.reclaim,
 		"look after slices": (&sliceKeeper{Keeper: k}).round,
 	} {
 		call := make(chan Policy)

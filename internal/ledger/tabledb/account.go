@@ -1,0 +1,239 @@
+package tabledb
+
+// This file keeps the debts of a site's failed commands, one record for each loader.
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
+)
+
+// mostLoaders bounds a site's records of a table. The debts of any more loaders are kept as those of one without a name.
+const mostLoaders = 1024
+
+// An account has the debts of one site's loaders to one table, as one transaction changes them.
+type account struct {
+	t *LogTxn
+	// h is the site's view.
+	h    History
+	site piece.Site
+	// debts, changed and written are by the loader's name. The last has the revision of its record.
+	debts   map[string]Debt
+	changed map[string]bool
+	written map[string]int64
+	// failed says that add has recorded a failure.
+	failed bool
+}
+
+func (a *account) key(loader string) string {
+	name := piece.Name(loader)
+	return loadersPrefix(a.h.Id) + hex.EncodeToString(name[:])
+}
+
+// readAccount needs no guard but the head's.
+func (t *LogTxn) readAccount() (*account, error) {
+	h, err := t.siteView()
+	a := &account{t: t, h: h, site: t.errand.Site(), debts: map[string]Debt{}, changed: map[string]bool{}, written: map[string]int64{}}
+	if err != nil || !t.log.Log.HasFailed {
+		return a, err
+	}
+	m := t.errand.mirrorOf(h.Id)
+	if err := m.latch.Lock(t.Ctx); err != nil {
+		return nil, err
+	}
+	defer m.latch.Unlock()
+	if _, err := m.debts.Sync(t.CoreTxn); err != nil {
+		return nil, err
+	}
+	for _, r := range m.debts.Records {
+		a.debts[r.Value.Loader], a.written[r.Value.Loader] = r.Value, r.Written
+	}
+	a.strikeSettled()
+	return a, nil
+}
+
+func newDebtMirror(table string) *core.Mirror[Debt] {
+	return core.NewMirror(loadersPrefix(table), func(stored *mvccpb.KeyValue) (d Debt, _ error) { return d, kv.Decode(stored.Value, &d) })
+}
+
+// strikeSettled leaves out what a seal, an expiry or the table's drop has ended. It also leaves out what the site
+// failed to load from a folder that it has attached since, as a refused Delta or Iceberg table is.
+func (a *account) strikeSettled() {
+	now := a.h.Latest()
+	settles, settled := now.settles(FailedLoad{Site: a.site, Since: a.since()}), map[string]bool{}
+	at, attached := now.Attachment(a.site)
+	a.strike(func(_ string, part OwedPart) bool {
+		if _, known := settled[part.Partition]; !known {
+			settled[part.Partition] = settles(part.Partition)
+		}
+		return settled[part.Partition] || 0 < part.Failed && part.Failed <= a.h.DroppedAt || attached && part.Failed <= at.Since && at.holds(part.Folder+"/")
+	})
+}
+
+// since is the table's first version after the newest failure.
+func (a *account) since() (version int64) {
+	for _, d := range a.debts {
+		for _, part := range d.Parts {
+			version = max(version, part.Failed)
+		}
+	}
+	return version
+}
+
+// summary has no partitions if nothing is owed.
+func (a *account) summary() FailedLoad { return failedLoadOf(a.site, a.since(), a.debts) }
+
+// table is the site's view, with the debts as they are now in the place of the published ones.
+func (a *account) table() Table {
+	now := a.h.Latest()
+	now.FailedLoads = Except(now.FailedLoads, func(s FailedLoad) bool { return s.sumsUp(a.site) })
+	if own := a.summary(); len(own.Partitions) > 0 {
+		now.FailedLoads = append(now.FailedLoads, own)
+	}
+	return now
+}
+
+// reduce applies a payment to every debt.
+func (a *account) reduce(pay func(Debt) Debt) {
+	for loader, d := range a.debts {
+		if left := pay(d); left.size() < d.size() {
+			a.debts[loader], a.changed[loader] = left, true
+		}
+	}
+}
+
+func (a *account) strike(goes func(loader string, part OwedPart) bool) {
+	a.reduce(func(d Debt) Debt { return d.without(func(part OwedPart) bool { return goes(d.Loader, part) }) })
+}
+
+// strikeRun takes out what a command has left before, since it has said more or has loaded its files.
+func (a *account) strikeRun(run piece.Owner) {
+	a.strike(func(_ string, part OwedPart) bool { return part.Run == run && run != "" })
+}
+
+// InventoryOf reads the files that a site has loaded or inherited in some partitions. A list that cannot be had proves nothing, and is passed over.
+func InventoryOf(ctx context.Context, l *Ledger, loads []Load, site piece.Site, matters func(partition string) bool) (inventory, error) {
+	loads = Except(loads, func(load Load) bool {
+		return !load.knownAt(site) || load.IsAttached() || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return matters(p.Name) })
+	})
+	lists, err := InParallel(ctx, loads, func(ctx context.Context, load Load) ([]Source, error) {
+		sources, _ := l.Sources(ctx, load)
+		return sources, ctx.Err()
+	})
+	all := inventory{}
+	for i, sources := range lists {
+		all.add(sources, loads[i].FirstVersion())
+	}
+	return all, err
+}
+
+func (a Attachment) holds(path string) bool {
+	return strings.HasPrefix(path, strings.TrimSuffix(a.Location, "/")+"/")
+}
+
+// add records a command's debt as a failure, less the files that the table has gained meanwhile. The change must guard all.
+func (a *account) add(run piece.Owner, d Debt) error {
+	now, checked := a.h.Latest(), int64(math.MaxInt64)
+	for _, part := range d.Parts {
+		if len(part.Files) > 0 { // a load pays for nothing else
+			checked = min(checked, part.Checked)
+		}
+	}
+	owed := Brief(d.partitions())
+	gained, err := InventoryOf(a.t.Ctx, a.t.errand.Ledger, Except(recentLoads(now, checked), func(l Load) bool { return l.FirstVersion() <= checked }), a.site, overlapsAny(owed))
+	if err != nil {
+		return kv.Unanswered{Err: err}
+	}
+	a.strikeRun(run)
+	isSettled := now.settles(FailedLoad{Site: a.site, Since: a.h.Version + 1})
+	if d = gained.pay(d).without(func(part OwedPart) bool { return isSettled(part.Partition) }); len(d.Parts) == 0 {
+		return nil
+	}
+	if _, known := a.debts[d.Loader]; !known && len(a.debts) >= mostLoaders {
+		d.Loader = ""
+	}
+	d = d.notedAt(a.t.log.Version + 1).each(func(part OwedPart) OwedPart {
+		part.Failed = a.h.Version + 1
+		return part
+	})
+	a.failed, a.changed[d.Loader] = true, true
+	a.debts[d.Loader] = Debt{Loader: d.Loader, Parts: a.debts[d.Loader].Parts}.plus(d)
+	return nil
+}
+
+// save writes the debts that have changed, and reports whether any has.
+func (a *account) save() bool {
+	t := a.t
+	for _, loader := range slices.Sorted(maps.Keys(a.changed)) {
+		if t.Guard(a.key(loader), a.written[loader]); len(a.debts[loader].Parts) > 0 {
+			t.Put(a.key(loader), a.debts[loader])
+		} else {
+			t.Delete(a.key(loader))
+		}
+	}
+	if head := t.log.Log; a.failed {
+		head.HasFailed, head.Failed = true, piece.Position(t.Revision+1)
+		t.GuardAll()
+		t.PutHead(cmp.Or(t.log.Name, a.h.Name), head)
+	} else if len(a.changed) > 0 {
+		t.GuardHead()
+		t.touch(t.log.Head)
+	}
+	return len(a.changed) > 0
+}
+
+// payByCommit takes the files of a load that is being committed out of its site's debts, and empties its own command's.
+// A command's last load ends it, so that its notice of success need write nothing.
+func (t *LogTxn) payByCommit(open Load, sources []Source, isLast bool) error {
+	r, err := t.readRun(open.run())
+	if err != nil {
+		return err
+	}
+	r.Debt = Debt{Loader: open.LoaderName, Known: byOffer}
+	switch r.lose(open.ID); {
+	case isLast && len(r.loads) == 1 && r.loads[0].Announces:
+		r.end()
+	case open.Announcement != "":
+		r.save()
+	default:
+		t.Delete(runKey(t.log.Id, r.id))
+	}
+	if !t.log.Log.HasFailed {
+		return nil
+	}
+	a, err := t.readAccount()
+	if err != nil {
+		return err
+	}
+	brought := inventory{}
+	brought.add(sources, unpublished)
+	a.strikeRun(r.id)
+	a.reduce(brought.pay)
+	a.save()
+	return nil
+}
+
+// OweUnknown records a debt that only `braid forgo` ends, with words that stand for its files. The empty name stands for all partitions.
+func (t *LogTxn) OweUnknown(table string, partitions []string, why string) error {
+	t.errand.table = table
+	a, err := t.readAccount()
+	if err != nil {
+		return err
+	}
+	err = a.add("", unknownIn(partitions).each(func(part OwedPart) OwedPart {
+		part.Why = why
+		return part
+	}))
+	a.save()
+	return err
+}
