@@ -17,17 +17,10 @@ func FilesByOutput(table tabledb.Table) map[piece.Owner][]piece.Split {
 	files := map[piece.Owner][]piece.Split{}
 	for _, load := range table.Loads {
 		for _, part := range load.Parts {
-			files[writerOf(load, part)] = append(files[writerOf(load, part)], part)
+			files[part.Owner] = append(files[part.Owner], part)
 		}
 	}
 	return files
-}
-
-func writerOf(load tabledb.Load, part piece.Split) piece.Owner {
-	if load.OfSegments {
-		return part.Owner
-	}
-	return load.ID
 }
 
 // PartsOf gives the parts of an attempt's output, with the sites that hold them.
@@ -60,7 +53,7 @@ func WithoutParts(loads []tabledb.Load, units []piece.Unit) (rest []tabledb.Load
 	}
 	for _, load := range loads {
 		load.Parts = slices.DeleteFunc(slices.Clone(load.Parts), func(part piece.Split) bool {
-			unit := UnitOfPart(writerOf(load, part), part.File)
+			unit := UnitOfPart(part.Owner, part.File)
 			taken := given[unit] > 0
 			if taken {
 				given[unit], found = given[unit]-1, found+1

@@ -50,8 +50,8 @@ func (l Lineage) OfColumn(name string) (from []tabledb.SourceColumn) {
 func basisOf(tables []tabledb.Table) piece.ID {
 	columns := map[string][]string{}
 	for _, table := range tables {
-		if SnapshotOf(table) != nil {
-			columns[strings.ToLower(table.Name)] = []string{SnapshotOf(table).sources()}
+		if table.Reading.Log() != nil {
+			columns[strings.ToLower(table.Name)] = []string{table.Reading.Seen.Sources}
 		}
 		for _, c := range table.Columns {
 			columns[strings.ToLower(table.Name)] = append(columns[strings.ToLower(table.Name)], c.Name)

@@ -52,20 +52,12 @@ func (l *Ledger) catalogTable(ctx context.Context, pin tabledb.Pin, catalog cata
 		return tabledb.Table{}, err
 	}
 	table := tabledb.Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), Reading: r}
-	table.DividedBy = map[piece.Owner]string{r.Attempt: m.DividedBy}
 	readAt := r.Chooser()
 	for _, part := range m.Parts {
-		if part.Rows == 0 {
-			continue
+		if part.Rows > 0 {
+			split := piece.Split{File: part.File, Rows: part.Rows, Owner: r.Attempt, DividedBy: m.DividedBy}
+			table.Loads = tabledb.AddPart(table.Loads, readAt(part), split, part.Rows, part.Size)
 		}
-		site := readAt(part)
-		i := slices.IndexFunc(table.Loads, func(l tabledb.Load) bool { return l.Site == site })
-		if i < 0 {
-			i, table.Loads = len(table.Loads), append(table.Loads, tabledb.Load{ID: r.Attempt, Site: site})
-		}
-		load := &table.Loads[i]
-		load.Parts = append(load.Parts, piece.Split{File: part.File, Rows: part.Rows})
-		load.Partitions = tabledb.AddPartition(load.Partitions, tabledb.Partition{Rows: part.Rows, Bytes: part.Size, Splits: 1})
 	}
 	return table, nil
 }

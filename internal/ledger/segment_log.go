@@ -222,8 +222,13 @@ func (s Segments) WrittenSince(ctx context.Context, j Job) (string, error) {
 	})
 }
 
-// SnapshotOf gives nil unless the table is a SQL table that has a log.
-func SnapshotOf(t tabledb.Table) *TableSnapshot {
-	s, _ := t.Log.(*TableSnapshot)
-	return s
+// Behind reads the SQL table that an outline stands for, as it was then or later. It gives ErrChanged if the table has gone.
+func (s Segments) Behind(ctx context.Context, outline tabledb.Table) (*TableSnapshot, error) {
+	from := s.l.Local()
+	from.Store.Floor = outline.ReadAt
+	snapshot, err := Segments{from}.Latest(ctx, outline.Reading.Segments.Table)
+	if snapshot == nil && err == nil {
+		err = fmt.Errorf("table %s has %w", outline.Name, core.ErrChanged)
+	}
+	return snapshot, err
 }

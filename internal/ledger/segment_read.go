@@ -28,7 +28,9 @@ func (s *TableSnapshot) rows() (rows int64) {
 
 // Outline gives the table with its columns and no rows, to plan from. It cannot be pinned.
 func (s *TableSnapshot) Outline(name string) tabledb.Table {
-	return tabledb.Table{Name: name, Version: -s.Version, Columns: s.Columns, Log: s, Reading: new(tabledb.Reading)}
+	seen := tabledb.LogState{Written: s.log.written, Trimmed: s.log.trimmed, Sources: s.sources()}
+	reading := &tabledb.Reading{Segments: &tabledb.SegmentPin{Table: s.Table, Version: s.Version}, Seen: seen}
+	return tabledb.Table{Name: name, Version: -s.Version, Columns: s.Columns, Reading: reading, ReadAt: s.readAt}
 }
 
 // Passing lists the places of the segments in which a row may pass one of some filters. With none it lists all.
@@ -202,17 +204,20 @@ func (l Located) Partial() []tabledb.Shortfall {
 // pinned gives each site's segments as one load.
 func (s *TableSnapshot) pinned(name string, pin *tabledb.SegmentPin) tabledb.Table {
 	table := s.Outline(name)
-	table.Reading.Segments, table.DividedBy = pin, map[piece.Owner]string{}
+	table.Reading.Segments = pin
 	for _, site := range slices.Sorted(maps.Keys(pin.Runs)) {
-		load := tabledb.Load{ID: piece.Owner("segments-" + site), Site: site, OfSegments: true}
 		for _, i := range pin.Places(site) {
 			segment := s.Segments[i]
-			table.DividedBy[segment.Attempt] = segment.DividedBy
-			load.Parts = append(load.Parts, piece.Split{
-				File: segment.File, Rows: segment.FileRows, Stats: segment.Bounds, Owner: segment.Attempt, Mask: segment.mask(s.PartitionBy).OrNil(),
-			})
-			load.Partitions = tabledb.AddPartition(load.Partitions, tabledb.Partition{Rows: segment.Rows(), Bytes: segment.Bytes(), Splits: 1})
-			load.Splits.Rows += segment.FileRows
+			table.Loads = tabledb.AddPart(table.Loads, site, piece.Split{
+				File: segment.File, Rows: segment.FileRows, Stats: segment.Bounds, Owner: segment.Attempt,
+				Mask: segment.mask(s.PartitionBy).OrNil(), DividedBy: segment.DividedBy,
+			}, segment.Rows(), segment.Bytes())
+		}
+	}
+	for at := range table.Loads {
+		load := &table.Loads[at]
+		for _, part := range load.Parts {
+			load.Splits.Rows += part.Rows
 		}
 		load.Stats = splitlist.Merge(s.Columns, load.Parts)
 		// Every lead must skip the same files, and a residency rule may take any bounds away but those of the partition's columns.
@@ -221,7 +226,6 @@ func (s *TableSnapshot) pinned(name string, pin *tabledb.SegmentPin) tabledb.Tab
 		}
 		// A map's files have one mask.
 		slices.SortStableFunc(load.Parts, func(a, b piece.Split) int { return a.Mask.Compare(b.Mask) })
-		table.Loads = append(table.Loads, load)
 	}
 	return table
 }
@@ -260,7 +264,7 @@ func (s Segments) LocatePinned(ctx context.Context, pin *tabledb.SegmentPin) (Lo
 // A job must see every statement that ended before it was submitted. So one that is pinned as it is submitted takes the latest
 // version. One that has waited takes any version that was read since, or a table that is written all the time could never be pinned.
 func pinOutput(t *txn, j Job, table tabledb.Table) error {
-	s := SnapshotOf(table)
+	s, seen := table.Reading.Segments, table.Reading.Seen
 	if s == nil {
 		if id, _ := tabledb.JobOf(table.Reading.Attempt); j.Seq == 0 || j.State == Waiting { // a job that moves to other copies keeps its version
 			if grown, err := t.Get(logHeadKey(id), new(logHead)); grown || err != nil {
@@ -269,17 +273,17 @@ func pinOutput(t *txn, j Job, table tabledb.Table) error {
 		}
 		return t.beginReading(table.Reading)
 	}
-	if table.Reading.Segments == nil {
+	if s.Runs == nil {
 		return fmt.Errorf("%w: the segments of table %s have not been chosen", core.ErrInvalid, table.Name)
 	}
 	kvs, err := t.Peek(trimmedKey(s.Table))
 	if err != nil {
 		return err
-	} else if kvs[0].GetModRevision() != s.log.trimmed || s.readAt < j.revision {
+	} else if kvs[0].GetModRevision() != seen.Trimmed || table.ReadAt < j.revision {
 		return fmt.Errorf("table %s has %w", table.Name, core.ErrChanged)
 	}
-	if t.Guard(trimmedKey(s.Table), s.log.trimmed); j.Seq == 0 {
-		t.Guard(logHeadKey(s.Table), s.log.written)
+	if t.Guard(trimmedKey(s.Table), seen.Trimmed); j.Seq == 0 {
+		t.Guard(logHeadKey(s.Table), seen.Written)
 	}
 	// One job may read a table under two names, and etcd refuses a key twice.
 	if key := pinnedKey(s.Table); !slices.ContainsFunc(t.Writes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == key }) {

@@ -172,11 +172,8 @@ func readList[T any](ctx context.Context, l *Ledger, load Load, file piece.File,
 }
 
 func (ls Lists) index(ctx context.Context, load Load) (*splitlist.Index, error) {
-	if load.OfSegments { // an index would lose their masks
-		return nil, fmt.Errorf("%w: a site scans its segments as one load", core.ErrInvalid)
-	} else if load.Parts != nil {
-		index, _ := new(splitlist.Builder).Finish(load.Parts)
-		return index, nil
+	if load.Parts != nil { // an index would lose their masks
+		return nil, fmt.Errorf("%w: a site scans its parts as one load", core.ErrInvalid)
 	}
 	if err := ls.l.CheckLoad(load); err != nil || load.Splits == (SplitList{}) {
 		return new(splitlist.Index), err
@@ -195,6 +192,9 @@ func (l Load) own(splits []piece.Split) []piece.Split {
 
 // Splits lists the splits of a load's partitions, without their statistics, always in the same order.
 func (l *Ledger) Splits(ctx context.Context, load Load) ([]piece.Split, error) {
+	if load.Parts != nil {
+		return slices.Clone(load.Parts), nil
+	}
 	index, err := l.Lists().index(ctx, load)
 	if err != nil {
 		return nil, err

@@ -20,6 +20,35 @@ type Reading struct {
 	Except []PartAt `cbor:"4,keyasint"`
 	// Segments is set in place of all those for a SQL table that has a log.
 	Segments *SegmentPin `cbor:"5,keyasint,omitempty"`
+	// Seen goes with Segments until the table has been pinned.
+	Seen LogState `cbor:"-" json:"-"`
+}
+
+// A LogState is what a SQL table's log was like when it was read.
+type LogState struct {
+	// These are the revisions at which a commit was last added, and last taken away.
+	Written, Trimmed int64
+	// Sources changes when one of the table's columns gains a source.
+	Sources string
+}
+
+// Log gives nil unless this is the reading of a SQL table that has a log.
+func (r *Reading) Log() *SegmentPin {
+	if r == nil {
+		return nil
+	}
+	return r.Segments
+}
+
+// AddPart has a site read one more file of an output or a SQL table. The file has its Owner, and so many rows and bytes that count.
+func AddPart(loads []Load, site piece.Site, part piece.Split, rows, bytes int64) []Load {
+	i := slices.IndexFunc(loads, func(l Load) bool { return l.Site == site })
+	if i < 0 {
+		i, loads = len(loads), append(loads, Load{ID: piece.Owner("parts-" + site), Site: site})
+	}
+	loads[i].Parts = append(loads[i].Parts, part)
+	loads[i].Partitions = AddPartition(loads[i].Partitions, Partition{Rows: rows, Bytes: bytes, Splits: 1})
+	return loads
 }
 
 // A PartAt says where one part is read.
@@ -60,6 +89,7 @@ type SegmentPin struct {
 	Table   JobID `cbor:"1,keyasint"`
 	Version int64 `cbor:"2,keyasint"`
 	// Runs has, for each site, pairs of the first place and the length of each run of the version's segments that it reads.
+	// It is nil until they have been chosen.
 	Runs map[piece.Site][]int `cbor:"3,keyasint,omitempty"`
 	// Count and Rows sum up all segments of the version. Once no open job holds that, they show whether it is still whole.
 	Count int   `cbor:"4,keyasint,omitempty"`
@@ -76,8 +106,8 @@ func (p *SegmentPin) Places(site piece.Site) (places []int) {
 	return places
 }
 
-// ScanSegments is Lists.Scan for such a load. The pin has what any of the job's scans may need.
-func ScanSegments(ctx context.Context, load Load, filter Filter) (kept []piece.Split, _ error) {
+// ScanParts is Lists.Scan for a load that has Parts. The pin has what any of the job's scans may need.
+func ScanParts(ctx context.Context, load Load, filter Filter) (kept []piece.Split, _ error) {
 	verdicts, err := filter.Judge(ctx, load.Parts)
 	for i, verdict := range verdicts {
 		if split := load.Parts[i]; !verdict.Skip {
@@ -88,9 +118,4 @@ func ScanSegments(ctx context.Context, load Load, filter Filter) (kept []piece.S
 	return kept, err
 }
 
-func (p Pin) Segments() *SegmentPin {
-	if p.Reading == nil {
-		return nil
-	}
-	return p.Reading.Segments
-}
+func (p Pin) Segments() *SegmentPin { return p.Reading.Log() }

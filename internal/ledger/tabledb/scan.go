@@ -110,8 +110,8 @@ const (
 // statistics. If a file cannot be read, it is tried again for as long as retry says so, and nothing else is done twice.
 // Retry may be called several times at once.
 func (ls Lists) Scan(ctx context.Context, loads []Load, filter Filter, retry func(context.Context, *ListError) bool) ([]piece.Split, error) {
-	if len(loads) == 1 && loads[0].OfSegments {
-		return ScanSegments(ctx, loads[0], filter)
+	if len(loads) == 1 && loads[0].Parts != nil {
+		return ScanParts(ctx, loads[0], filter)
 	}
 	loads, err := Skip(ctx, loads, filter)
 	s := scan{Lists: ls, filter: filter, columns: append([]string{}, filter.Columns()...), retry: retry}

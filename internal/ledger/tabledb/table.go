@@ -12,7 +12,8 @@ import (
 	"braid/internal/base/pki"
 )
 
-// A Table is one version of a table. Do not change what it points to.
+// A Table is one version of a table, and is a job's only type of input. Loaded and attached tables, outputs and SQL tables
+// all have their rows in Loads, which Lists.Scan turns into splits. Do not change what it points to.
 type Table struct {
 	Name    string
 	Version int64
@@ -45,10 +46,6 @@ type Table struct {
 
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
-	// DividedBy has, by attempt, the column that divides the parts of each output that it consists of, as piece.Manifest names it.
-	DividedBy map[piece.Owner]string `cbor:"-" json:"-"`
-	// Log is set if it is a SQL table that has one. ledger.SnapshotOf reads it.
-	Log any
 
 	sums     *statSums
 	index    *loadIndex
@@ -149,9 +146,7 @@ type Load struct {
 
 	Hidden []string      `cbor:"-" json:"-"` // the columns, in lower case, that were dropped after its rows came
 	key    string        // where the ledger has it
-	Parts  []piece.Split `cbor:"-" json:"-"` // if it stands for a site's share of a job's output
-	// ofSegments says that the parts are of many jobs, and have their own owners, bounds and masks.
-	OfSegments bool `cbor:"-" json:"-"`
+	Parts  []piece.Split `cbor:"-" json:"-"` // if it stands for a site's share of an output or a SQL table; see AddPart
 
 	withheld         int   // of its Stats
 	created, written int64 // the revisions of its record; the second only while it is open

@@ -40,7 +40,7 @@ const mostBetween = 64
 // inheritedWarnings gives those of a job's inputs, as they hold for the job itself once it has pinned the given tables.
 func inheritedWarnings(ctx context.Context, pool *kernel.Pool, from *ledger.Ledger, j ledger.Job, tables []tabledb.Table) (warnings []string, _ error) {
 	for name, id := range j.Inputs {
-		if slices.ContainsFunc(tables, func(t tabledb.Table) bool { return t.Name == name && ledger.SnapshotOf(t) != nil }) {
+		if slices.ContainsFunc(tables, func(t tabledb.Table) bool { return t.Name == name && t.Reading.Log() != nil }) {
 			continue // see ChooseSegments
 		}
 		input, err := from.Job(ctx, id)

@@ -7,7 +7,6 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
-	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
@@ -20,7 +19,7 @@ import (
 func Narrow(ctx context.Context, pool *kernel.Pool, stages []piece.Stage, tables []tabledb.Table) ([]tabledb.Table, error) {
 	tables = slices.Clone(tables)
 	for i, table := range tables {
-		if ledger.SnapshotOf(table) != nil { // its pin has only what the job reads
+		if table.IsOutput() { // its pin has only what the job reads
 			continue
 		}
 		read := map[piece.Owner]bool{}

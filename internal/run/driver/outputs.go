@@ -39,8 +39,8 @@ type outputFinder struct {
 // keysOfOutput lists the columns that divide some of a table's outputs which are worth reading at their homes.
 func keysOfOutput(table *tabledb.Table) []string {
 	keys := map[string]bool{}
-	for attempt, files := range ledger.FilesByOutput(*table) {
-		if key := table.DividedBy[attempt]; key != "" && sizeOf(files) >= leastDivided {
+	for _, files := range ledger.FilesByOutput(*table) {
+		if key := files[0].DividedBy; key != "" && sizeOf(files) >= leastDivided {
 			keys[key] = true
 		}
 	}
@@ -69,7 +69,7 @@ func (f *outputFinder) offer(ctx context.Context, table *tabledb.Table, scan *pi
 	var divided []piece.Owner
 	for attempt, files := range scanned {
 		offer.Pin(piece.Unit{Load: attempt}, sizeOf(files), piece.FilterMatch{})
-		if sqltext.SameName(table.DividedBy[attempt], key) && sizeOf(files) >= leastDivided {
+		if sqltext.SameName(files[0].DividedBy, key) && sizeOf(files) >= leastDivided {
 			divided = append(divided, attempt)
 		}
 	}
@@ -90,11 +90,9 @@ func (f *outputFinder) offer(ctx context.Context, table *tabledb.Table, scan *pi
 func (f *outputFinder) scanned(ctx context.Context, table *tabledb.Table, scan *piece.Scan) (map[piece.Owner][]piece.Split, error) {
 	passing := tabledb.Table{Loads: slices.Clone(table.Loads)}
 	for i, load := range passing.Loads {
-		if load.OfSegments {
-			var err error
-			if passing.Loads[i].Parts, err = tabledb.ScanSegments(ctx, load, plan.NewPruner(f.pool, scan)); err != nil {
-				return nil, err
-			}
+		var err error
+		if passing.Loads[i].Parts, err = tabledb.ScanParts(ctx, load, plan.NewPruner(f.pool, scan)); err != nil {
+			return nil, err
 		}
 	}
 	return ledger.FilesByOutput(passing), nil

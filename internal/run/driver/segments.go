@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,41 +35,43 @@ const (
 // the flaws, which are given with the worst last. It also gives the warnings that the job takes over from those segments.
 func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool, spec ledger.Spec, tables []tabledb.Table,
 	flaws ...func(piece.Site) bool) (_ []tabledb.Table, warnings []string, _ error) {
-	var stages []piece.Stage
-	if spec.Program == (core.Blob{}) && slices.ContainsFunc(tables, func(t tabledb.Table) bool {
-		return ledger.SnapshotOf(t) != nil && len(ledger.SnapshotOf(t).Segments) > 0
-	}) {
-		p, err := plan.Make(ctx, pool, Query(spec, tables))
+	plans := sync.OnceValues(func() (*plan.Plan, error) { return plan.Make(ctx, pool, Query(spec, tables)) })
+	chosen := slices.Clone(tables)
+	for i, table := range tables {
+		if table.Reading.Log() == nil {
+			continue
+		}
+		snapshot, err := ledger.SegmentsOf(from).Behind(ctx, table)
 		if err != nil {
 			return nil, nil, err
 		}
-		stages = p.Stages
-	}
-	tables = slices.Clone(tables)
-	for i, table := range tables {
-		if ledger.SnapshotOf(table) == nil {
-			continue
+		var filters []tabledb.Filter
+		if spec.Program == (core.Blob{}) && len(snapshot.Segments) > 0 {
+			p, err := plans()
+			if err != nil {
+				return nil, nil, err
+			}
+			filters = filtersOn(pool, p.Stages, table.Name)
 		}
-		filters := filtersOn(pool, stages, table.Name)
-		places, err := ledger.SnapshotOf(table).Passing(ctx, filters...)
+		places, err := snapshot.Passing(ctx, filters...)
 		if err != nil {
 			return nil, nil, err
 		} else if spec.Does(ledger.Compact) {
-			places = ledger.SnapshotOf(table).Places(spec.Writes.Segments)
+			places = snapshot.Places(spec.Writes.Segments)
 		}
-		located, err := ledger.SegmentsOf(from).Locate(ctx, ledger.SnapshotOf(table), places)
+		located, err := ledger.SegmentsOf(from).Locate(ctx, snapshot, places)
 		if err != nil {
 			return nil, nil, err
 		}
-		tables[i], warnings = located.AsTable(table.Name, toAvoid(located.Sites(), flaws...)), append(warnings, DoubtsOf(located.Jobs...)...)
+		chosen[i], warnings = located.AsTable(table.Name, toAvoid(located.Sites(), flaws...)), append(warnings, DoubtsOf(located.Jobs...)...)
 		if spec.Does(ledger.Compact) { // it would pass the table's marks on to rows that outlast them
 			continue
 		}
-		if tables[i].Partial, err = ledger.SnapshotOf(table).Lacking(ctx, tables[i].Partial, filters...); err != nil {
+		if chosen[i].Partial, err = snapshot.Lacking(ctx, chosen[i].Partial, filters...); err != nil {
 			return nil, nil, err
 		}
 	}
-	return tables, warnings, nil
+	return chosen, warnings, nil
 }
 
 // DoubtsOf lists the latest warnings of some jobs that they may lack rows.

@@ -94,7 +94,7 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (prepared, err
 	}
 	query.tables, query.warnings = tables, append(query.warnings, doubts...)
 	query.needsGate = query.needsGate || len(doubts) > 0 || slices.ContainsFunc(tables, func(t tabledb.Table) bool {
-		return ledger.SnapshotOf(t) != nil && (len(t.Partial) > 0 || slices.ContainsFunc(t.Loads, func(l tabledb.Load) bool { return p.isAway(l.Site) }))
+		return t.Reading.Log() != nil && (len(t.Partial) > 0 || slices.ContainsFunc(t.Loads, func(l tabledb.Load) bool { return p.isAway(l.Site) }))
 	})
 	query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
 	return query, err
