@@ -82,7 +82,7 @@ func (c command) succeed(partitions ...string) tabledb.Balance {
 
 // expire gives up every open load, as the site does once their loaders have been silent.
 func (f fixture) expire() {
-	for _, open := range f.table().Loading {
+	for _, open := range f.loading() {
 		ok(0, f.InterruptLoad(f.ctx, open.ID))
 	}
 }
@@ -108,7 +108,7 @@ func TestNoticesMayComeLateTwiceAndOutOfOrder(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
 	open := func() (partitions []string) {
-		for _, load := range ok(f.Table(f.ctx, "t")).Loading {
+		for _, load := range f.loading() {
 			partitions = append(partitions, fmt.Sprintf("%q", load.Partitions[0].Name))
 		}
 		return partitions
@@ -170,7 +170,7 @@ func TestASuccessEndsItsOwnLoadsWhoseBeginningWentUnanswered(t *testing.T) {
 	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "a/0", offer)), numbers))
 	another := ok(f.begin("t", "a", file{"y", "day=1"}))
 	c.tell(tabledb.Loaded, "day=1")
-	open := ok(f.Table(f.ctx, "t")).Loading
+	open := f.loading()
 	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
 }
 
@@ -183,7 +183,7 @@ func TestAFailureEndsItsOwnOpenLoadsSoThatTheyCanBeForgone(t *testing.T) {
 	another := ok(f.begin("t", "a", file{"z", "day=3"}))
 	c.tell(tabledb.GaveUp, "day=2")
 	f.same(f.owed("a"), []string{"day=2"})
-	open := ok(f.Table(f.ctx, "t")).Loading
+	open := f.loading()
 	f.same([]any{len(open), open[0].ID}, []any{1, another.ID})
 }
 
@@ -217,7 +217,7 @@ func TestASealOrAForgoThatWasSentBeforeALoadDoesNotApplyToIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
 			f.load("t", "a", file{"x", day})
-			call := core.Call{ID: "1", Table: "t", Site: "a", Since: ok(f.Table(f.ctx, "t")).Version}
+			call := core.Call{ID: "1", Table: "t", Site: "a", Since: int64(f.tail("a").Position)}
 			c.load(f)
 			overtaken, is := errors.AsType[core.OvertakenError](c.request(f, call.Within(f.ctx)))
 			f.same(is, true)
@@ -233,7 +233,7 @@ func TestOtherLoadersFailuresDoNotKeepTurningAForgoBack(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
 	f.command(1).tell(tabledb.GaveUp, "day=2")
-	call := core.Call{ID: "1", Table: "t", Site: "a", Since: f.table().Version}
+	call := core.Call{ID: "1", Table: "t", Site: "a", Since: int64(f.tail("a").Position)}
 	distant, beside := f.command(2), f.command(3)
 	distant.notice.Loader, beside.notice.LoaderName = "b/0", "gate"
 	distant.tell(tabledb.GaveUp, "day=2")
@@ -281,7 +281,7 @@ func TestARefusalOfLoadedFilesIsNotGivenUntilItsCommandOwesNothing(t *testing.T)
 	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", copied)), core.ErrInvalid)
 	c.tell(tabledb.Found, "day=2")
 	c.tell(tabledb.GaveUp, "day=2")
-	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+	f.same(len(f.owed("a"))+len(f.loading()), 0)
 }
 
 // A draining site can only refuse its loaders, which may try again and again.
@@ -300,7 +300,7 @@ func TestAnAnnouncementHoldsNoDrainAndDoesNotOutliveASitesRemoval(t *testing.T) 
 	late := f.command(2).notice
 	late.Found = []tabledb.Finding{{Listed: []tabledb.FoundFile{{Path: 1}}}}
 	f.is(errOf(f.Announce(f.ctx, late)), core.ErrInvalid) // no lead there would ever give it up
-	f.same(len(ok(f.Table(f.ctx, "t")).Loading), 0)
+	f.same(len(f.loading()), 0)
 }
 
 func TestARepeatMakesGoodAKilledLoadThatIsStillOpen(t *testing.T) {
@@ -326,7 +326,7 @@ func TestAKilledLoadIsNotOwedAfterItsRepeatsRowsAreDropped(t *testing.T) {
 	f.command(1).succeed("day=2")
 	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=2"}, 0))
 	ok(0, f.InterruptLoad(f.ctx, killed.ID))
-	f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+	f.same(len(f.owed("a"))+len(f.loading()), 0)
 }
 
 func TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded(t *testing.T) {
@@ -358,7 +358,7 @@ func TestASuccessMakesGoodOnlyTheCommandsWhoseSearchHadEnded(t *testing.T) {
 			play(story.afterSuccess)
 			f.same(f.owed("a"), []string{day})
 			f.command(1).tell(tabledb.Loaded, day)
-			f.same(len(f.owed("a"))+len(ok(f.Table(f.ctx, "t")).Loading), 0)
+			f.same(len(f.owed("a"))+len(f.loading()), 0)
 		})
 	}
 }
@@ -373,7 +373,7 @@ func TestTheLateCopyOfANoticeThatWasMadeGoodOwesNothing(t *testing.T) {
 			f.command(1).tell(tabledb.Loaded, "day=2")
 			killed.tell(tabledb.Searching, "day=2")
 			killed.tell(stage, "day=2")
-			f.same(len(f.owed("a"))+len(f.table().Loading), 0)
+			f.same(len(f.owed("a"))+len(f.loading()), 0)
 		})
 	}
 }
@@ -390,15 +390,14 @@ func TestAFailureDoesNotTakeOverFromOneThatOverlappedIt(t *testing.T) {
 	f.same(len(f.owed("a")), 0)
 }
 
-func TestADelayedNoticeThatSaysNothingNewLeavesTheTableAsItIs(t *testing.T) {
+func TestALateNoticeThatSaysNothingNewLeavesTheTableAsItIs(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
 	c := f.command(1)
 	c.tell(tabledb.Loaded, "day=1")
-	before := ok(f.Table(f.ctx, "t")).Version
-	c.notice.Delayed = true
+	before := []any{f.table().Version, f.tail("a").Changed}
 	c.tell(tabledb.Found, "day=1")
-	f.same(ok(f.Table(f.ctx, "t")).Version, before)
+	f.same([]any{f.table().Version, f.tail("a").Changed}, before)
 }
 
 func TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded(t *testing.T) {
@@ -417,7 +416,7 @@ func TestManyLoadersThatWereGivenUpOweNothingOnceAllHaveSucceeded(t *testing.T) 
 	f.same(len(f.owed("a")), 0)
 }
 
-// A node that was paused handles a request long after its loader has given up, and no outbox knew of it when the repeat succeeded.
+// A node that was paused handles a request long after its loader has given up, and the repeat has succeeded.
 func TestANoticeThatComesAfterItsRepeatOwesOnlyWhatTheTableLacks(t *testing.T) {
 	for stage, owed := range map[tabledb.Stage]int{tabledb.Searching: 1, tabledb.Found: 0, tabledb.GaveUp: 0} {
 		t.Run(fmt.Sprint("stage ", stage), func(t *testing.T) {

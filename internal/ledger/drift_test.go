@@ -21,7 +21,7 @@ func (f fixture) commitAs(begun tabledb.Loading, typ string, allows bool) error 
 	if allows {
 		listed.Widenings = slices.DeleteFunc(drift.AllowedBy(columns), func(w string) bool { return w == drift.PlaceOf(columns[0]).To(drift.Any) })
 	}
-	_, err := f.at(begun.Site).CommitListed(f.ctx, begun, listed)
+	_, err := f.site(begun.Site).CommitListed(f.ctx, begun, listed)
 	return err
 }
 

@@ -28,7 +28,8 @@ type fixture struct {
 	// at has a handle for each site. The fixture's own is a's.
 	at func(piece.Site) *ledger.Ledger
 	// near gives a fixture on the same ledger whose calls are counted, and fail, apart from this one's.
-	near func() fixture
+	near  func() fixture
+	sites *siteSet
 }
 
 func setUp(t *testing.T) fixture { return setUpWithin(t, 2*time.Minute) }
@@ -43,6 +44,9 @@ func newFixture(t *testing.T, limit time.Duration) fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	authority, disks := ok(pki.NewAuthority()), new(ledgertest.Disks)
+	sites := &siteSet{leads: map[piece.Site]ledgertest.Loader{}, ctx: ctx, connect: func(site piece.Site) *ledger.Ledger {
+		return ledgertest.Open(client, ok(authority.Issue(piece.Node(site+"/1"))), disks.At(site), 2)
+	}}
 	var connect func() fixture
 	connect = func() fixture {
 		kv, own := &flakyKV{KV: client.KV, member: client}, clientv3.NewCtxClient(ctx)
@@ -50,7 +54,7 @@ func newFixture(t *testing.T, limit time.Duration) fixture {
 		at := func(site piece.Site) *ledger.Ledger {
 			return ledgertest.Open(own, ok(authority.Issue(piece.Node(site+"/0"))), disks.At(site), 2)
 		}
-		return fixture{at("a"), t, ctx, kv, disks, at, connect}
+		return fixture{at("a"), t, ctx, kv, disks, at, connect, sites}
 	}
 	return connect()
 }
@@ -217,7 +221,7 @@ func (f fixture) commit(begun tabledb.Loading, columns []piece.Column) (tabledb.
 	for _, s := range begun.Sources {
 		splits = append(splits, piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition})
 	}
-	return f.at(begun.Site).CommitLoad(f.ctx, begun, columns, splits)
+	return f.site(begun.Site).CommitLoad(f.ctx, begun, columns, splits)
 }
 
 func (f fixture) load(table string, site piece.Site, files ...file) tabledb.Load {

@@ -30,8 +30,8 @@ func BenchmarkHundredLoadsANight(b *testing.B) {
 			for _, c := range columns {
 				split.Stats = append(split.Stats, piece.Stats{Column: c.Name, Min: fmt.Sprint(i), Max: fmt.Sprint(night * i * 1000), Sketch: piece.NewSketch([]byte(name))})
 			}
-			begun := ok(book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(name), Partition: day}}}))
-			ok(book.CommitLoad(ctx, begun, columns, []piece.Split{split}))
+			begun := ok(ledgertest.Loader{Ledger: book}.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(name), Partition: day}}}))
+			ok(ledgertest.Loader{Ledger: book}.CommitLoad(ctx, begun, columns, []piece.Split{split}))
 			if loading += time.Since(began); measured {
 				began = time.Now()
 				ok(book.Table(ctx, "t")).Holdings()

@@ -195,7 +195,7 @@ func TestOfTwoCommitsThatCrossOnlyOneBringsAFile(t *testing.T) {
 					begins := []func(){
 						func() { slow = ok(f.BeginLoad(f.ctx, table, "a/0", tabledb.Offer{Sources: offer("slow")})) },
 						func() {
-							quick = ok(near.at(site).BeginLoad(f.ctx, table, piece.Node(site+"/0"), tabledb.Offer{Sources: offer("quick")}))
+							quick = ok(near.BeginLoad(f.ctx, table, piece.Node(site+"/0"), tabledb.Offer{Sources: offer("quick")}))
 						},
 					}
 					if !slowBeganFirst {

@@ -23,14 +23,14 @@ func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing
 		ok(0, f.InterruptLoad(f.ctx, load.ID))
 		f.is(errOf(f.commit(load, numbers)), core.ErrFenced)
 	}
-	ok(0, f.ReleaseInterrupted(f.ctx, released.ID, "b"))
-	ok(0, f.ExpireInterrupted(f.ctx, time.Now().Add(-time.Hour)))
+	ok(0, f.site("b").Log.ReleaseInterrupted(f.ctx, released.ID))
+	ok(0, f.tidyLogs("t", time.Now().Add(-time.Hour)))
 	ok(f.Tidy(f.ctx))
 	f.same([]ledger.Life{life(plain), life(released), life(expired)}, []ledger.Life{ledger.Dead, ledger.Alive, ledger.Alive})
 
-	ok(0, f.ReleaseInterrupted(f.ctx, released.ID, "a"))
+	ok(0, f.Log.ReleaseInterrupted(f.ctx, released.ID))
 	f.same([]ledger.Life{life(released), life(expired)}, []ledger.Life{ledger.Dead, ledger.Alive})
-	ok(0, f.ExpireInterrupted(f.ctx, time.Now().Add(time.Hour)))
+	ok(0, f.tidyLogs("t", time.Now().Add(time.Hour)))
 	ok(0, f.InterruptLoad(f.ctx, expired.ID)) // a late repeat must not bring it back
 	f.same(life(expired), ledger.Dead)
 
@@ -38,8 +38,10 @@ func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing
 	ok(0, f.InterruptLoad(f.ctx, dropped.ID))
 	f.add("a", plainly, at(5, "day=5", "v"))
 	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=5"}, 0))
+	ok(0, f.tidyLogs("t", time.Time{}))
 	f.same(life(dropped), ledger.Alive)
 	ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{}, 0))
+	ok(0, f.tidyLogs("t", time.Time{}))
 	f.same(life(dropped), ledger.Dead)
 }
 
@@ -85,7 +87,7 @@ func TestWhatASlowClockInterruptsOrReplacesIsKeptForItsWholeTime(t *testing.T) {
 	f.is(f.InterruptLoad(f.ctx, killed.ID), nil)
 	old := f.add("a", plainly, at(2, "day=1", "y"))
 	f.add("a", replacing, at(2, "day=1", "fixed"))
-	f.is(f.ExpireInterrupted(f.ctx, now.Add(-time.Hour)), nil)
+	f.is(f.tidyLogs("u", now.Add(-time.Hour)), nil)
 	f.is(f.ReleaseReplaced(f.ctx, now.Add(-time.Hour)), nil)
 	f.same([]ledger.Life{f.life(killed.ID), f.life(old.ID)}, []ledger.Life{ledger.Alive, ledger.Kept})
 }

@@ -31,14 +31,14 @@ func TestACommandTakesFourRoundsOfConsensus(t *testing.T) {
 	f.load("t", "a", file{"x", "day=1"})
 	c, before := f.command(1), f.kv.rounds.Load()
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
-	f.same(len(ok(f.Local().Table(f.ctx, "t")).Loading), 0)
+	f.same(len(f.loading()), 0)
 	f.same(c.tell(tabledb.Loaded, "day=2"), tabledb.Balance{})
 	f.same(f.kv.rounds.Load()-before, int64(4))
 
 	for _, late := range []tabledb.Stage{tabledb.Searching, tabledb.Found, tabledb.GaveUp} {
 		c.tell(late, "day=3")
 	}
-	f.same(len(f.table().Loading)+len(f.owed("a")), 0)
+	f.same(len(f.loading())+len(f.owed("a")), 0)
 }
 
 func TestACommitWhoseAnswerIsLostEndsItsCommandOnce(t *testing.T) {
@@ -47,7 +47,7 @@ func TestACommitWhoseAnswerIsLostEndsItsCommandOnce(t *testing.T) {
 	begun := c.announceAndBegin("day=2")
 	f.loseNextAnswer(func() {})
 	f.is(c.commitLast(begun), nil)
-	f.same([]int64{f.rows("t"), int64(len(f.table().Loading))}, []int64{1, 0})
+	f.same([]int64{f.rows("t"), int64(len(f.loading()))}, []int64{1, 0})
 }
 
 // Only the notice of success says which folders were searched.
@@ -62,7 +62,7 @@ func TestACommandThatItsCommitHasEndedStillPays(t *testing.T) {
 			c := f.command(1)
 			f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
 			c.tell(tabledb.Loaded, "day=2")
-			f.same(len(f.table().Loading)+len(f.owed("a")), 0)
+			f.same(len(f.loading())+len(f.owed("a")), 0)
 		})
 	}
 }
@@ -78,11 +78,11 @@ func TestOtherLoadersCostACommandNoRoundOfConsensus(t *testing.T) {
 			ok(other.commit(begun, numbers)) // its notice of success is on its way
 		}
 	}
-	c, open, before := f.command(1), len(f.table().Loading), f.kv.rounds.Load()
+	c, open, before := f.command(1), len(f.loading()), f.kv.rounds.Load()
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
 	f.same(len(c.tell(tabledb.Loaded, "day=2").Owing), 1)
 	f.same(f.kv.rounds.Load()-before, int64(4))
-	f.same(len(f.table().Loading), open)
+	f.same(len(f.loading()), open)
 }
 
 func TestAKilledCommandEndsWhenAnotherLoaderHasLoadedItsFiles(t *testing.T) {
@@ -94,7 +94,7 @@ func TestAKilledCommandEndsWhenAnotherLoaderHasLoadedItsFiles(t *testing.T) {
 	c.notice.LoaderName, c.bytes = "another", killed.bytes
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
 	c.tell(tabledb.Loaded, "day=2")
-	f.same(len(f.table().Loading)+len(f.owed("a")), 0)
+	f.same(len(f.loading())+len(f.owed("a")), 0)
 }
 
 // A laggard answers local reads at an old revision, until it is asked for anything that goes by the leader.

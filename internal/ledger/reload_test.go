@@ -257,7 +257,7 @@ func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
 		f.add("a", plainly, night(n)...)
 	}
 	cold, before := f.at("a"), f.kv.calls.Load()+int64(f.disks.Reads())
-	ok(cold.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: night(nights)}))
+	ok(ledgertest.Loader{Ledger: cold}.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: night(nights)}))
 	if calls := f.kv.calls.Load() + int64(f.disks.Reads()) - before; calls >= nights-10 {
 		t.Errorf("a load made %d calls to the ledger or reads of lists after %d nights", calls, nights)
 	}
@@ -291,11 +291,11 @@ func BenchmarkNinetiethNight(b *testing.B) {
 	}
 	for night := 1; night <= 90; night++ {
 		book, o, began := ledgertest.Open(member, self, disks.At("a"), 1), offer(night), time.Now()
-		begun := ok(book.BeginLoad(b.Context(), "t", "a/0", o))
+		begun := ok(ledgertest.Loader{Ledger: book}.BeginLoad(b.Context(), "t", "a/0", o))
 		if night == 1 || night == 10 || night == 90 {
 			b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/night-", night))
 		}
-		b.ReportMetric(float64(ok(book.CommitLoad(b.Context(), begun, numbers, nil)).Sources.Size)/files, "B/file")
+		b.ReportMetric(float64(ok(ledgertest.Loader{Ledger: book}.CommitLoad(b.Context(), begun, numbers, nil)).Sources.Size)/files, "B/file")
 	}
 }
 

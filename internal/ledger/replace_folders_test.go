@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
@@ -82,12 +81,12 @@ func TestAReplacementTellsTextFilesBehindALinkApart(t *testing.T) {
 
 func TestAReplacementThatIsAnnouncedLateSparesOnlyNewerRows(t *testing.T) {
 	f := setUp(t)
-	command := f.command(1)
-	other := f.add("a", plainly, at(2, "day=1", "other"))
-	command.tell(tabledb.Searching, "day=1")
-	for after, want := range map[time.Duration]error{-time.Second: core.ErrFenced, time.Second: nil} {
-		run := command.notice.Run
-		run.Started = other.Committed.Add(after)
-		f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Run: run, Intent: replacing, Sources: []tabledb.Source{at(1, "day=1", "slow")}})), want)
+	before := f.command(1)
+	f.add("a", plainly, at(2, "day=1", "other"))
+	replace := func(c command) error {
+		c.tell(tabledb.Searching, "day=1")
+		return errOf(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Run: c.notice.Run, Intent: replacing, Sources: []tabledb.Source{at(1, "day=1", "slow")}}))
 	}
+	f.is(replace(before), core.ErrFenced)
+	f.is(replace(f.command(1)), nil)
 }

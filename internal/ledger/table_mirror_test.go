@@ -153,18 +153,18 @@ func (b *batcher) load(day string) tabledb.Load {
 		split.Stats = append(split.Stats, piece.Stats{Column: columns[i].Name, Min: "1", Max: fmt.Sprint(n), Sketch: piece.NewSketch([]byte(name))})
 	}
 	source := tabledb.Source{ID: piece.Name(name), Partition: day, Fingerprint: tabledb.Fingerprint{Content: piece.Name(name), Paths: []uint64{n}, Sample: []uint64{n + 1}}}
-	notice := tabledb.Notice{Run: tabledb.Run{Announcement: b.loader.NewRun(b.ctx, "t")}, Table: "t", Loader: "a/0"}
+	notice := tabledb.Notice{Run: tabledb.Run{Announcement: ok(b.loader.Log.NewRun(b.ctx, "t", false))}, Table: "t", Loader: "a/0"}
 	notice.Found = []tabledb.Finding{{Partition: day, Listed: []tabledb.FoundFile{{Path: n}}}}
 	tell := func(stage tabledb.Stage) {
 		notice.Stage = stage
-		ok(b.loader.Announce(b.ctx, notice))
+		ok(b.loader.Log.Announce(b.ctx, notice))
 		ok(b.lead.Fate(b.ctx, notice.Announcement))
 	}
 	tell(tabledb.Searching)
 	tell(tabledb.Found)
-	begun := ok(b.loader.BeginLoad(b.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{source}, Run: notice.Run}))
+	begun := ok(b.loader.Log.BeginLoad(b.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{source}, Run: notice.Run}))
 	ok(b.lead.Fate(b.ctx, begun.ID))
-	load := ok(b.loader.CommitLoad(b.ctx, begun, columns, []piece.Split{split}))
+	load := ok(ledgertest.Loader{Ledger: b.loader}.CommitLoad(b.ctx, begun, columns, []piece.Split{split}))
 	ok(b.lead.Fate(b.ctx, begun.ID))
 	tell(tabledb.Loaded)
 	return load

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -15,7 +16,7 @@ import (
 type Loader struct{ *ledger.Ledger }
 
 func (l Loader) published(ctx context.Context, tableID string, err error) error {
-	if unpublished := l.Log.Publisher.Flush(ctx, tableID); err == nil {
+	if unpublished := l.Log.Publisher.Flush(core.ApartFromCall(ctx), tableID); err == nil {
 		return unpublished
 	}
 	return err

@@ -312,7 +312,7 @@ func (c *comparison) debt(run piece.Owner, lacking []Source, checked int64) Debt
 // noteRefusal ends a refused command, which then owes the files that the table lacks. It pays for the others, which an earlier
 // try owes if a fault kept it from getting this answer.
 // If the log is out of reach for that, the loader must ask again, since its other notices may owe files that the table has.
-func (e *errand) noteRefusal(ctx context.Context, v verdict) error {
+func (e *errand) noteRefusal(ctx context.Context, v decision) error {
 	c := v.compared
 	attachment, attached := AttachmentAt(e.published.Attachments, c.site)
 	var lacking, had []Source

@@ -50,8 +50,8 @@ func (e *errand) isBehind(ctx context.Context) bool {
 	return e.published.headRevision != read.headRevision
 }
 
-// A verdict is what becomes of an offer.
-type verdict struct {
+// A decision is what becomes of an offer.
+type decision struct {
 	Loading
 	// load is to be opened, if Loading has an id.
 	load     Load
@@ -60,7 +60,7 @@ type verdict struct {
 }
 
 // judge writes nothing to the log.
-func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v verdict, err error) {
+func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v decision, err error) {
 	var h History
 	if err := e.read(ctx, func(t *LogTxn) (err error) {
 		if t.log.Log.Gate.IsShut() {
@@ -92,7 +92,7 @@ func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v v
 		offer.Replace = stillToReplace(now, site, offer, today)
 	}
 	if v.compared, err = offer.compareIn(ctx, l, now, site); err != nil {
-		return verdict{}, err
+		return decision{}, err
 	}
 	begun, heals, err := v.compared.choose(ctx, l, h)
 	begun.Table, begun.Site, begun.Notes, begun.Expired = e.table, site, passedOver, offered-len(offer.Sources)
@@ -130,7 +130,7 @@ func (c *comparison) choose(ctx context.Context, l *Ledger, h History) (begun Lo
 }
 
 // plan makes the record of the load, and checks where its rows would go.
-func (v *verdict) plan(h History, loader piece.Node, heals []LoadPartition) error {
+func (v *decision) plan(h History, loader piece.Node, heals []LoadPartition) error {
 	c, now := v.compared, h.Latest()
 	v.ID = LoadID(h.Id, h.Version)
 	v.Notes = slices.Concat(h.returning(v.Loading), v.Notes, now.changedOptions(c.site, c.Intent))
