@@ -48,6 +48,10 @@ func (c command) source(partition string) tabledb.Source {
 
 // tell says that the command has reached a stage, and has found its file in each of some partitions, or has yet to search those.
 func (c command) tell(stage tabledb.Stage, partitions ...string) tabledb.Balance {
+	return ok(c.Announce(c.ctx, c.noticeOf(stage, partitions...)))
+}
+
+func (c command) noticeOf(stage tabledb.Stage, partitions ...string) tabledb.Notice {
 	c.notice.Stage = stage
 	for _, name := range partitions {
 		s, found := c.source(name), tabledb.Finding{Partition: name, Folder: fmt.Sprint("/", c.folder)}
@@ -62,7 +66,7 @@ func (c command) tell(stage tabledb.Stage, partitions ...string) tabledb.Balance
 		}
 		c.notice.Found = append(c.notice.Found, found)
 	}
-	return ok(c.Announce(c.ctx, c.notice))
+	return c.notice
 }
 
 // begin has the command find its files, and offer them.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"braid/internal/lab/tier"
 	"braid/internal/ledger/tabledb"
@@ -16,6 +17,7 @@ func TestAttachingAFolderPaysForWhatFailedToLoadFromItAndNoMore(t *testing.T) {
 		c.tell(tabledb.GaveUp)
 	}
 	ok(f.list(tabledb.Attachment{}, "x")) // which attaches /shared
+	ok(0, f.tidyLogs("t", time.Time{}))
 	f.same(f.owed("a"), []string{"day=3"})
 }
 

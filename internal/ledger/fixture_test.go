@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -64,7 +65,8 @@ type flakyKV struct {
 	member *clientv3.Client
 	walked atomic.Int64 // keys that the voter went through
 	calls  atomic.Int64
-	rounds atomic.Int64 // calls that need the leader
+	rounds atomic.Int64 // calls that need the ledger's leader
+	logged atomic.Int64 // writes to a site's log
 	read   atomic.Int64 // bytes of values
 	// trips is the length of the longest chain of calls in which each was sent after the last was answered.
 	trips atomic.Int64
@@ -86,8 +88,8 @@ func (kv *flakyKV) Txn(ctx context.Context) clientv3.Txn {
 
 type flakyTxn struct {
 	clientv3.Txn
-	kv            *flakyKV
-	writes, round bool
+	kv                   *flakyKV
+	writes, round, isLog bool
 }
 
 func (t *flakyTxn) If(cs ...clientv3.Cmp) clientv3.Txn {
@@ -99,6 +101,7 @@ func (t *flakyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
 	for _, op := range ops {
 		t.writes = t.writes || !op.IsGet()
 		t.round = t.round || !op.IsSerializable()
+		t.isLog = bytes.HasPrefix(op.KeyBytes(), []byte("~log/"))
 	}
 	t.Txn = t.Txn.Then(ops...)
 	return t
@@ -131,8 +134,10 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	}
 	t.kv.last.Store(resp)
 	t.kv.calls.Add(1)
-	if t.round {
+	if t.round && !t.isLog {
 		t.kv.rounds.Add(1)
+	} else if t.writes {
+		t.kv.logged.Add(1)
 	}
 	if t.writes && err == nil {
 		if then := t.kv.lose.Swap(nil); then != nil {

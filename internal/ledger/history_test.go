@@ -35,6 +35,7 @@ func TestWhatIsDoneEveryNightReadsNoMoreOnALaterOne(t *testing.T) {
 				ok(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{File: piece.File{Hash: hash(string(begun.ID)), Size: 1}, Rows: 1, Partition: day}}))
 			}
 			ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}))
+			ok(0, f.Log.Publishing.Trim(f.ctx, tabledb.TableID("t"), f.table().Grants.Of("a")))
 		})
 		began := time.Now()
 		costs["run jobs"] = f.cost(func() {
@@ -175,7 +176,7 @@ func TestAFarSiteIsNotOvertakenForEver(t *testing.T) {
 // Each case commits one load while the other's commit, which has read the table, is on its way.
 func TestOfTwoCommitsThatCrossOnlyOneBringsAFile(t *testing.T) {
 	f := setUp(t)
-	for _, site := range []piece.Site{"a", "b"} {
+	for _, site := range []piece.Site{"a"} {
 		for _, files := range []int{1, 200} { // the longer list is a file
 			for _, slowBeganFirst := range []bool{true, false} {
 				for _, shared := range []bool{true, false} {

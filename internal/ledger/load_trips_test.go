@@ -18,22 +18,25 @@ func (c command) commitLast(begun tabledb.Loading) error {
 	split := piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition}
 	listed := ok(c.Lists().Write(c.ctx, begun.ID, numbers, nil, []piece.Split{split}))
 	listed.EndsRun = true
-	return errOf(c.CommitListed(c.ctx, begun, listed))
+	return errOf(c.Log.CommitListed(c.ctx, begun, listed))
 }
+
+// writes counts those to the sites' logs, and the rounds of the ledger.
+func (f fixture) writes() [2]int64 { return [2]int64{f.kv.logged.Load(), f.kv.rounds.Load()} }
 
 func (c command) announceAndBegin(partition string) tabledb.Loading {
 	c.tell(tabledb.Searching, partition)
 	return c.begin(partition)
 }
 
-func TestACommandTakesFourRoundsOfConsensus(t *testing.T) {
+func TestACommandTakesFourWritesToItsSitesLogAndNoRoundOfTheLedger(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
-	c, before := f.command(1), f.kv.rounds.Load()
+	c, before := f.command(1), f.writes()
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
 	f.same(len(f.loading()), 0)
-	f.same(c.tell(tabledb.Loaded, "day=2"), tabledb.Balance{})
-	f.same(f.kv.rounds.Load()-before, int64(4))
+	f.same(ok(f.Log.Announce(f.ctx, c.noticeOf(tabledb.Loaded, "day=2"))), tabledb.Balance{})
+	f.same(f.writes(), [2]int64{before[0] + 4, before[1]})
 
 	for _, late := range []tabledb.Stage{tabledb.Searching, tabledb.Found, tabledb.GaveUp} {
 		c.tell(late, "day=3")
@@ -78,10 +81,10 @@ func TestOtherLoadersCostACommandNoRoundOfConsensus(t *testing.T) {
 			ok(other.commit(begun, numbers)) // its notice of success is on its way
 		}
 	}
-	c, open, before := f.command(1), len(f.loading()), f.kv.rounds.Load()
+	c, open, before := f.command(1), len(f.loading()), f.writes()
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
-	f.same(len(c.tell(tabledb.Loaded, "day=2").Owing), 1)
-	f.same(f.kv.rounds.Load()-before, int64(4))
+	f.same(len(ok(f.Log.Announce(f.ctx, c.noticeOf(tabledb.Loaded, "day=2"))).Owing), 1)
+	f.same(f.writes(), [2]int64{before[0] + 4, before[1]})
 	f.same(len(f.loading()), open)
 }
 
@@ -151,7 +154,7 @@ func TestAVoterThatIsBehindNeitherDoublesAFileNorPassesOverOne(t *testing.T) {
 			late.tell(tabledb.Searching, "day=3")
 			late.fallBehind()
 			other.succeed("day=2")
-			late.is(late.commitLast(offer(late)), core.ErrChanged)
+			late.same(len(offer(late).Sources), 0)
 		},
 		"it lacks a rival's commit": func(late, other command) {
 			rival, begun := other.announceAndBegin("day=2"), late.announceAndBegin("day=2")
@@ -173,6 +176,7 @@ func TestAVoterThatIsBehindNeitherDoublesAFileNorPassesOverOne(t *testing.T) {
 			late, other := f.near().command(1), f.command(1)
 			late.bytes = other.bytes
 			play(late, other)
+			ok(0, f.Log.Publisher.Flush(f.ctx, tabledb.TableID("t")))
 			f.same(f.rows("t"), int64(2))
 		})
 	}

@@ -96,7 +96,7 @@ func TestASlowCreateTakesNoNameThatHasBeenTakenMeanwhile(t *testing.T) {
 		want      ledger.State
 	}{
 		"loaded":    {func() { f.load("Loaded", "a", file{"x", "day=1"}) }, ledger.Failed},
-		"loading":   {func() { ok(f.begin("loading", "a", file{"x", "day=1"})) }, ledger.Failed},
+		"loading":   {func() { ok(f.BeginEmpty(f.ctx, "loading", "a/0")) }, ledger.Failed},
 		"running":   {func() { f.submit("1", "Running") }, ledger.Failed},
 		"finished":  {func() { ok(f.publish(f.submit("2", "finished"))) }, ledger.Failed},
 		"cancelled": {func() { ok(f.Cancel(f.ctx, f.submit("3", "cancelled").Attempt, "")) }, ledger.Finished},

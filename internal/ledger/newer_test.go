@@ -148,7 +148,7 @@ func TestAnUndecodableInterruptedLoadDoesNotExpire(t *testing.T) {
 	load := ok(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{at(1, "day=1", "x")}, Resumable: true}))
 	ok(0, f.InterruptLoad(f.ctx, load.ID))
 	key := string(f.oldest("~log/a/interrupted/").Key)
-	f.forge(key, []byte{1, 0xff})
+	ok(f.kv.Put(f.ctx, key, kv.Stored(strings.TrimPrefix(key, "~log/a/"), []byte{1, 0xff})))
 	ok(0, f.tidyLogs("t", time.Now().Add(time.Hour)))
 	f.same(ok(f.kv.Get(f.ctx, key)).Count, 1)
 }

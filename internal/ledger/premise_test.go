@@ -5,7 +5,6 @@ import (
 
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
-	"braid/internal/ledger/tabledb"
 )
 
 func (f fixture) submitOn(request string, premises ...core.Premise) error {
@@ -43,10 +42,8 @@ func TestASubmissionFailsIfARecordThatItReadHasChanged(t *testing.T) {
 func TestASubmissionFailsIfANameHasBeenUsedSinceItLooked(t *testing.T) {
 	f := setUp(t)
 	for name, use := range map[string]func(){
-		"job": func() { ok(f.Submit(f.ctx, ledger.Spec{RequestID: "named", Name: "Job"}, "a", nil, true)) },
-		"table": func() {
-			ok(f.BeginLoad(f.ctx, "Table", "a/0", tabledb.Offer{Sources: []tabledb.Source{{}}}))
-		},
+		"job":   func() { ok(f.Submit(f.ctx, ledger.Spec{RequestID: "named", Name: "Job"}, "a", nil, true)) },
+		"table": func() { f.load("Table", "a", file{"x", "day=1"}) },
 	} {
 		unused := ok(f.Definitions().NeverUsed(f.ctx, name))
 		f.is(f.submitOn("before "+name, unused...), nil)

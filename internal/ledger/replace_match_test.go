@@ -123,8 +123,8 @@ func TestAReplacementSparesRowsThatCameAfterItsCommandBegan(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := setUp(t)
-			command := f.command(1) // its id is older than the first load, as from a voter that is behind
 			f.add("a", plainly, at(3, "day=1", "first"))
+			command := f.command(1)
 			command.tell(tabledb.Searching, "day=1")
 			begin := func() error {
 				return errOf(f.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Run: command.notice.Run, Intent: replacing, Sources: []tabledb.Source{slow}}))

@@ -82,7 +82,10 @@ func (f fixture) InterruptLoad(ctx context.Context, id piece.Owner) error {
 }
 
 func (f fixture) tidyLogs(table string, interruptedBefore time.Time) error {
-	return f.atEachSite(func(l ledgertest.Loader) error { return l.Log.Tidy(f.ctx, tabledb.TableID(table), interruptedBefore) })
+	return f.atEachSite(func(l ledgertest.Loader) error {
+		id := tabledb.TableID(table)
+		return errors.Join(l.Log.Tidy(f.ctx, id, interruptedBefore), l.Log.Publisher.Flush(f.ctx, id))
+	})
 }
 
 func (f fixture) Seal(ctx context.Context, table string, seal tabledb.Seal) error {

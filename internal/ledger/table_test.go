@@ -117,6 +117,7 @@ func TestSeals(t *testing.T) {
 	late := ok(f.begin("t", "b", file{"y", "day=2"}))
 	f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: "day=1"}), nil)
 	table := ok(f.Table(f.ctx, "t"))
+	table.Loading = f.loading()
 	f.same(table.Unsealed(table.Begun()), "[{b day=1} {a day=2} {b day=2}]")
 
 	f.is(errOf(f.begin("t", "a", file{"more", "region=us/day=1"})), core.ErrInvalid)
