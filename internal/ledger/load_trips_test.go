@@ -34,7 +34,7 @@ func TestACommandTakesFourWritesToItsSitesLogAndNoRoundOfTheLedger(t *testing.T)
 	f.load("t", "a", file{"x", "day=1"})
 	c, before := f.command(1), f.writes()
 	f.is(c.commitLast(c.announceAndBegin("day=2")), nil)
-	f.same(len(f.loading()), 0)
+	f.same(len(f.tail("a").Open), 0)
 	f.same(ok(f.Log.Announce(f.ctx, c.noticeOf(tabledb.Loaded, "day=2"))), tabledb.Balance{})
 	f.same(f.writes(), [2]int64{before[0] + 4, before[1]})
 

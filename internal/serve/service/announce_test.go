@@ -1,77 +1,61 @@
 package service_test
 
 import (
-	"context"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
+	"connectrpc.com/connect"
 	"github.com/zeebo/xxh3"
 
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
-	"braid/internal/storage/outbox"
 )
 
-// keepTry has site a keep the last notice of a try at loading a folder into table t, as it does while it is cut off.
-func (c *cluster) keepTry(dir string, stage tabledb.Stage) {
-	run := tabledb.Run{Announcement: c.ledger.NewRun(c.ctx, "t"), LoaderName: "dock"}
+// try sends site a the last notice of a try at loading a folder into table t.
+func (c *cluster) try(dir string, stage tabledb.Stage) {
+	run := tabledb.Run{Announcement: must(c.ledger.Log.NewRun(c.ctx, "t", false)), LoaderName: "dock"}
 	found := tabledb.Finding{Folder: dir, Unsearched: []tabledb.Unsearched{{Within: []uint64{xxh3.HashString(dir)}}}}
 	notice := tabledb.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []tabledb.Finding{found}}
-	must(0, c.boxes["a/0"].Keep(c.ctx, outbox.PendingNotice{Notice: notice, User: "admin", Administrator: true}))
+	must(c.ledger.Log.Announce(c.ctx, notice))
 }
 
-// repeat loads a folder as the loader of keepTry. The site begins to deliver its notices only once that has offered its files.
+// repeat loads a folder as the loader of try.
 func (c *cluster) repeat(dir string, skipLoaded bool) {
-	deliver := sync.OnceFunc(c.deliver)
-	must(load.Files(c.ctx, c.admin("a"), c.pool, load.Spec{Table: "t", Paths: []string{dir}, Loader: "dock", SkipLoaded: skipLoaded, Progress: func(load.Progress) { deliver() }}))
+	must(load.Files(c.ctx, c.admin("a"), c.pool, load.Spec{Table: "t", Paths: []string{dir}, Loader: "dock", SkipLoaded: skipLoaded}))
 }
 
-// deliver runs the outboxes until the test ends.
-func (c *cluster) deliver() {
-	ctx, stop := context.WithCancel(c.ctx)
-	var running sync.WaitGroup
-	c.t.Cleanup(func() { stop(); running.Wait() })
-	for _, box := range c.boxes {
-		running.Go(func() { box.Run(ctx) })
-	}
-}
-
-// owing counts the open and the failed loads of table t, once the ledger has all of site a's notices.
+// owing counts the open and the failed loads of table t at site a.
 func (c *cluster) owing() int {
-	must(0, outbox.Flush(c.ctx, c.Mesh("a/0"), "a", "t"))
-	table := must(c.ledger.Table(c.ctx, "t"))
-	return len(table.Loading) + len(table.Failures("a"))
+	tail := must(c.ledger.Log.Read(c.ctx, tabledb.TableID("t")))
+	return len(tail.Open) + min(1, len(tail.Owed.Partitions))
 }
 
-func TestASuccessMakesGoodTheEarlierTriesWhoseNoticesItOvertook(t *testing.T) {
+func TestASuccessMakesGoodItsLoadersEarlierTries(t *testing.T) {
 	for name, story := range map[string]struct {
 		play  func(c *cluster, dir string)
 		owing int
 	}{
 		"killed": {play: func(c *cluster, dir string) {
-			c.keepTry(dir, tabledb.Searching)
+			c.try(dir, tabledb.Searching)
 			c.repeat(dir, false)
 		}},
 		"failed, and the repeat's rows are dropped": {play: func(c *cluster, dir string) {
-			c.keepTry(dir, tabledb.GaveUp)
+			c.try(dir, tabledb.GaveUp)
 			c.repeat(dir, false)
 			must(c.ledger.DropAsOf(c.ctx, "t", tabledb.Selection{Partition: "day=0"}, 0))
 		}},
 		"the repeat skips every file": {play: func(c *cluster, dir string) {
 			must(c.load("a", "t", days(c.t, 2)))
-			c.keepTry(dir, tabledb.Searching)
-			c.keepTry(dir, tabledb.GaveUp)
+			c.try(dir, tabledb.Searching)
+			c.try(dir, tabledb.GaveUp)
 			c.repeat(dir, true)
 		}},
 		"a later try and another folder stay owed": {owing: 2, play: func(c *cluster, dir string) {
-			c.keepTry(c.t.TempDir(), tabledb.Searching)
+			c.try(c.t.TempDir(), tabledb.Searching)
 			c.repeat(dir, false)
-			c.keepTry(dir, tabledb.GaveUp)
+			c.try(dir, tabledb.GaveUp)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -85,7 +69,7 @@ func TestASuccessMakesGoodTheEarlierTriesWhoseNoticesItOvertook(t *testing.T) {
 }
 
 func (c *cluster) command() *api.LoadCommand {
-	return &api.LoadCommand{Id: string(c.ledger.NewRun(c.ctx, "t")), Loader: "dock"}
+	return &api.LoadCommand{Id: string(must(c.ledger.Log.NewRun(c.ctx, "t", false))), Loader: "dock"}
 }
 
 func (c *cluster) tell(node piece.Node, command *api.LoadCommand, stage api.LoadStage) *api.Load {
@@ -109,7 +93,6 @@ func TestASuccessThatIsReadLateDoesNotMakeGoodALaterCommand(t *testing.T) {
 				c.tell("a/0", first, stage)
 			}
 			c.tell("a/1", first, api.LoadStage_LOADED) // this node was paused with the request unread
-			c.deliver()
 			if got := c.owing(); got != 1 {
 				t.Errorf("%d loads are open or have failed, want the later one", got)
 			}
@@ -121,7 +104,7 @@ func TestALoaderOfAnotherReleaseOwesItsPartitionsAndPaysNothing(t *testing.T) {
 	c := start(t, "a/0")
 	must(c.load("a", "t", days(t, 1)))
 	run := func(stages ...api.LoadStage) {
-		command := &api.LoadCommand{Id: string(c.ledger.NewRun(c.ctx, "t"))}
+		command := &api.LoadCommand{Id: string(must(c.ledger.Log.NewRun(c.ctx, "t", false)))}
 		for _, stage := range stages {
 			must(c.admin("a").AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: command, Stage: stage, Found: []*api.FoundPartition{{Name: "day=7"}}}))
 		}
@@ -135,30 +118,44 @@ func TestALoaderOfAnotherReleaseOwesItsPartitionsAndPaysNothing(t *testing.T) {
 	}
 }
 
-func TestALoaderIsToldToRunAgainThoughItsSuccessIsKeptForLater(t *testing.T) {
-	c := startWithPatience(t, time.Second, "a/0", "a/1")
-	record := func(id string, stage tabledb.Stage) tabledb.Balance {
-		found := tabledb.Finding{Partition: "day=7", Listed: []tabledb.FoundFile{{Path: 1, Stamp: xxh3.HashString(id)}}}
-		run := tabledb.Run{Announcement: piece.Owner(id), LoaderName: "dock"}
-		return must(c.ledger.Announce(c.ctx, tabledb.Notice{Run: run, Table: "t", Loader: "a/0", Stage: stage, Found: []tabledb.Finding{found}}))
-	}
+func TestALoaderIsToldToRunAgainIfAFailureCameTooLateForItToPay(t *testing.T) {
+	c := start(t, "a/0", "a/1")
 	failed, repeat := c.command(), c.command()
-	record(failed.Id, tabledb.GaveUp) // too late for the repeat to pay
-
-	var refused atomic.Bool
-	c.refuses.Store(new(func(key string) bool {
-		its := strings.Contains(key, repeat.Id)
-		refused.CompareAndSwap(false, its)
-		return its
-	}))
-	var again string
-	for !refused.Load() { // on a slow machine, the patience may end before the write
-		again = c.tell("a/0", repeat, api.LoadStage_LOADED).Again
-	}
+	c.tell("a/1", failed, api.LoadStage_GAVE_UP)
+	again := c.tell("a/0", repeat, api.LoadStage_LOADED).Again
 	if again == "" {
 		t.Fatal("the loader was not told to run again, so jobs would wait for its next command")
 	}
-	if left := record(again, tabledb.Loaded); len(left.Owing) > 0 || left.Again != "" {
+	if left := c.tell("a/0", &api.LoadCommand{Id: again, Loader: "dock"}, api.LoadStage_LOADED); len(left.Notes) > 0 || left.Again != "" || c.owing() > 0 {
 		t.Errorf("the second run has left %+v", left)
+	}
+}
+
+func TestALoadAFailureASealAndAForgoNeedNoWriteToTheLedger(t *testing.T) {
+	c := start(t, "a/0", "a/1")
+	dir, at := t.TempDir(), c.admin("a")
+	write(dir, "day=2027-01-01/log.csv", "kg\n1\n")
+	must(c.load("a", "t", dir))
+	c.ledger.Log.InReach = func() bool { return false }
+	c.refuses.Store(new(func(key string) bool { return !strings.HasPrefix(key, "~log/") }))
+
+	write(dir, "day=2027-01-02/log.csv", "kg\n2\n")
+	if done := must(c.load("a", "t", dir)); done.Files != 1 || done.Skipped != 1 {
+		t.Errorf("the load gave %+v", done)
+	}
+	if again := must(c.load("a", "t", dir)); again.Files != 0 {
+		t.Errorf("its repeat gave %+v", again)
+	}
+	c.tell("a/0", c.command(), api.LoadStage_GAVE_UP)
+	must(0, at.Forgo(c.ctx, "t", nil))
+	must(0, at.Seal(c.ctx, "t", "day=2027-01-02"))
+	write(dir, "day=2027-01-02/late.csv", "kg\n3\n")
+	_, err := c.load("a", "t", dir)
+	wantCode(t, "a load into the sealed day", err, connect.CodeInvalidArgument)
+
+	c.refuses.Store(nil)
+	must(0, c.ledger.Log.Publisher.Flush(c.ctx, tabledb.TableID("t")))
+	if table := must(c.ledger.Table(c.ctx, "t")); c.rows("t") != 2 || len(table.Seals) != 1 || len(table.FailedLoads) != 0 {
+		t.Errorf("the ledger has %d rows, the seals %v and the failures %v", c.rows("t"), table.Seals, table.FailedLoads)
 	}
 }

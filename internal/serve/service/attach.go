@@ -56,6 +56,9 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 	if answer.Refused {
 		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(answer.Why))
 	} else {
+		// The folder's files may be owed, as those of a Delta or Iceberg table are once a load has refused them.
+		_ = s.Ledger.Log.Tidy(core.ApartFromCall(ctx), tabledb.TableID(req.Table), time.Time{}) // or else the lead does it within a minute
+		awaitPublisher(ctx, s.Ledger, req.Table)
 		answer.Notes = append(answer.Notes, dateNotes(ctx, s.Ledger, req.Table, s.site, nil)...)
 	}
 	auth.Audit(ctx, "attach a table", err, "table", req.Table, "location", location)

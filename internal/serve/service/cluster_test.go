@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,13 +31,13 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/run/load"
+	"braid/internal/run/publish"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/membership"
 	"braid/internal/serve/service"
 	"braid/internal/serve/survey"
 	"braid/internal/source/origin"
 	"braid/internal/storage/lists"
-	"braid/internal/storage/outbox"
 	"braid/internal/storage/store"
 )
 
@@ -45,7 +46,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// A cluster has real services, stores, meshes and a ledger, but no leads or
+// A cluster has real services, stores, meshes, publishers and a ledger, but no leads or
 // drivers: the tests play those parts.
 type cluster struct {
 	*meshtest.Cluster
@@ -53,7 +54,6 @@ type cluster struct {
 	ctx    context.Context
 	nodes  []piece.Node
 	stores map[piece.Node]*store.Store
-	boxes  map[piece.Node]*outbox.Outbox // they deliver nothing until a test runs them
 	ledger *ledger.Ledger
 	etcd   clientv3.KV
 	pool   *kernel.Pool
@@ -103,20 +103,16 @@ func (t *refusingTxn) Commit() (*clientv3.TxnResponse, error) {
 }
 
 func start(t *testing.T, nodes ...piece.Node) *cluster {
-	return startWithPatience(t, time.Hour, nodes...) // so that a slow machine sends no notice to an outbox that does not run
-}
-
-// startWithPatience says how long a loader's notice waits for the ledger before the site keeps it.
-func startWithPatience(t *testing.T, patience time.Duration, nodes ...piece.Node) *cluster {
 	t.Parallel()
-	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, boxes: map[piece.Node]*outbox.Outbox{}, token: client.NewToken()}
+	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, token: client.NewToken()}
 	etcd := ledgertest.Client(t)
 	c.etcd, etcd.KV = etcd, refusingKV{etcd.KV, &c.refuses}
 	c.pool = kernel.NewPool(kernel.Config{Slots: 2, Dir: t.TempDir()})
 	t.Cleanup(c.pool.Close)
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
+	var publishers sync.WaitGroup
+	t.Cleanup(func() { cancel(); publishers.Wait() })
 	for _, node := range nodes {
 		c.stores[node] = must(store.Open(t.TempDir()))
 	}
@@ -128,10 +124,12 @@ func startWithPatience(t *testing.T, patience time.Duration, nodes ...piece.Node
 		must(0, c.Authority.Save(dir))
 		manager := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
 		store.Serve(m, c.stores[node])
-		c.boxes[node] = must(outbox.Open(m, t.TempDir()))
-		c.boxes[node].CallLimit = time.Hour
-		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Manager: manager, Outbox: c.boxes[node],
-			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask, AnnouncePatience: patience})
+		if slices.IndexFunc(nodes, func(n piece.Node) bool { return n.Site() == node.Site() }) == slices.Index(nodes, node) {
+			lead := publish.Config{Ledger: c.ledger}
+			publishers.Go(func() { lead.Run(c.ctx) })
+		}
+		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Places: new(origin.Places), Gate: gate, Manager: manager,
+			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask})
 	}
 	return c
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,7 +19,6 @@ import (
 	"braid/internal/lab/tier"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/run/load"
-	"braid/internal/storage/outbox"
 )
 
 // days makes one file in each of n partitions, which is one split each.
@@ -219,17 +217,7 @@ func TestALateCopyOfADropSparesWhatWasLoadedSince(t *testing.T) {
 }
 
 func TestALoadOfVeryManyFilesCanBeAnnounced(t *testing.T) {
-	announceVeryManyFiles(t, start(t, "a/0"))
-}
-
-func TestALoadOfVeryManyFilesCanBeAnnouncedThroughTheOutbox(t *testing.T) {
-	tier.Slow(t)
-	c := startWithPatience(t, time.Nanosecond, "a/0")
-	c.deliver()
-	announceVeryManyFiles(t, c)
-}
-
-func announceVeryManyFiles(t *testing.T, c *cluster) {
+	c := start(t, "a/0")
 	must(c.load("a", "t", days(t, 1)))
 	at := c.admin("a")
 	given := must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t"})).Load
@@ -238,7 +226,7 @@ func announceVeryManyFiles(t *testing.T, c *cluster) {
 		found.Files = append(found.Files, &api.FoundFile{Path: 1 + i, Stamp: 1 + i})
 	}
 	must(at.AnnounceLoad(c.ctx, &api.AnnounceLoadRequest{Table: "t", Command: &api.LoadCommand{Id: given.Id}, Stage: api.LoadStage_GAVE_UP, Found: []*api.FoundPartition{found}}))
-	must(0, outbox.Flush(c.ctx, c.Mesh("a/0"), "a", "t"))
+	must(0, c.ledger.Log.Publisher.Flush(c.ctx, tabledb.TableID("t")))
 	if failures := must(c.ledger.Table(c.ctx, "t")).Failures("a"); len(failures) != 1 || !slices.Equal(failures[0].Partitions, []string{"day=7"}) {
 		t.Errorf("the failures are %+v", failures)
 	}

@@ -42,7 +42,6 @@ func wantMismatch(t *testing.T, what string, err error) {
 
 func (c *cluster) wantOwed(table string, partitions ...string) {
 	c.t.Helper()
-	c.deliver()
 	c.owing()
 	if failures := must(c.ledger.Table(c.ctx, table)).Failures("a"); len(failures) != 1 || !slices.Equal(failures[0].Partitions, partitions) {
 		c.t.Errorf("the failed loads are %v, want one into %q", failures, partitions)

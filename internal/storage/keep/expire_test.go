@@ -9,7 +9,6 @@ import (
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh/meshtest"
-	"braid/internal/storage/outbox"
 )
 
 func TestAProgramGoesOnlyOnceItHasLongHadNoJob(t *testing.T) {
@@ -47,27 +46,22 @@ func TestAProgramGoesOnlyOnceItHasLongHadNoJob(t *testing.T) {
 	}
 }
 
-func TestALoadIsNotGivenUpWhileItsSiteKeepsTheNoticeOfItsSuccess(t *testing.T) {
+func TestACommandThatNobodyRenewsBecomesADebtAndOneThatHasSucceededDoesNot(t *testing.T) {
 	r, ctx := newRig(t), t.Context()
-	box, err := outbox.Open(r.meshes.Mesh("a/0"), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	box.Serve(nil)
-	announce := func(table string) tabledb.Notice {
-		n := tabledb.Notice{Run: tabledb.Run{Announcement: r.book.NewRun(ctx, table)}, Table: table, Loader: "a/0", Found: []tabledb.Finding{{Listed: []tabledb.FoundFile{{Path: 1}}}}}
-		_, err := r.book.Announce(ctx, n)
+	for table, stages := range map[string][]tabledb.Stage{"killed": {tabledb.Searching}, "done": {tabledb.Searching, tabledb.Loaded}} {
+		id, err := r.book.Log.NewRun(ctx, table, false)
 		r.must(err)
-		return n
+		for _, stage := range stages {
+			found := []tabledb.Finding{{Listed: []tabledb.FoundFile{{Path: 1}}}}
+			_, err := r.book.Log.Announce(ctx, tabledb.Notice{Run: tabledb.Run{Announcement: id}, Table: table, Loader: "a/0", Stage: stage, Found: found})
+			r.must(err)
+		}
 	}
-	announce("killed")
-	success := announce("Done")
-	success.Stage = tabledb.Loaded
-	r.must(box.Keep(ctx, outbox.PendingNotice{Notice: success}))
-
 	r.must(r.terms["a"].abandon(ctx, Policy{}))
-	open, err := r.book.OpenLoads(ctx)
-	if r.must(err); len(open) != 1 || open[0].ID != success.Announcement {
-		t.Errorf("%d loads are still open, and it should be just the one that has succeeded", len(open))
+	for table, owed := range map[string]int{"killed": 1, "done": 0} {
+		tail, err := r.book.Log.Read(ctx, tabledb.TableID(table))
+		if r.must(err); len(tail.Open) != 0 || len(tail.Owed.Partitions) != owed {
+			t.Errorf("table %s has %d open loads, and is owed %q", table, len(tail.Open), tail.Owed.Partitions)
+		}
 	}
 }

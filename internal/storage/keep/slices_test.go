@@ -10,6 +10,7 @@ import (
 	"braid/internal/decide/lead"
 	"braid/internal/decide/order"
 	"braid/internal/ledger"
+	"braid/internal/ledger/ledgertest"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -41,10 +42,10 @@ func (r *sliceRig) begin(series string) ledger.Slice {
 	r.loads++
 	_, err := r.slices.Register(ctx, ledger.Series{Recipe: piece.Name(series), Table: "t", Plan: []byte{1}, Names: []string{series}, LastRead: time.Now().Add(time.Duration(r.loads) * time.Second)})
 	r.must(err)
-	begun, err := r.book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(name)}}})
+	begun, err := ledgertest.Loader{Ledger: r.book}.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(name)}}})
 	r.must(err)
 	split := piece.Split{File: piece.File{Hash: sha256.Sum256([]byte(name)), Size: 1}, Rows: 1}
-	load, err := r.book.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "INTEGER"}}, []piece.Split{split})
+	load, err := ledgertest.Loader{Ledger: r.book}.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "INTEGER"}}, []piece.Split{split})
 	r.must(err)
 	slice, err := r.slices.Begin(ctx, piece.Name(series), []piece.Unit{ledger.UnitOf(load, "")}, "a")
 	r.must(err)
