@@ -4598,7 +4598,9 @@ func (x *Relation) GetWrites() int64 {
 type TablesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also work out which sites are late.
-	LateSites     bool `protobuf:"varint,290,opt,name=late_sites,json=lateSites,proto3" json:"late_sites,omitempty"`
+	LateSites bool `protobuf:"varint,290,opt,name=late_sites,json=lateSites,proto3" json:"late_sites,omitempty"`
+	// First have the sites report all their loads of this table, as a drop needs. That pauses their loads for a moment, so only an administrator may.
+	UpToDate      string `protobuf:"bytes,410,opt,name=up_to_date,json=upToDate,proto3" json:"up_to_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4640,9 +4642,18 @@ func (x *TablesRequest) GetLateSites() bool {
 	return false
 }
 
+func (x *TablesRequest) GetUpToDate() string {
+	if x != nil {
+		return x.UpToDate
+	}
+	return ""
+}
+
 type TablesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The sites that did not answer for up_to_date, and whose newest loads may be missing.
+	UnheardSites  []string `protobuf:"bytes,410,rep,name=unheard_sites,json=unheardSites,proto3" json:"unheard_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4680,6 +4691,13 @@ func (*TablesResponse) Descriptor() ([]byte, []int) {
 func (x *TablesResponse) GetTables() []*Table {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *TablesResponse) GetUnheardSites() []string {
+	if x != nil {
+		return x.UnheardSites
 	}
 	return nil
 }
@@ -10622,12 +10640,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x04VIEW\x10\x04\x12\t\n" +
 	"\x05MACRO\x10\x05\x12\n" +
 	"\n" +
-	"\x06SCHEMA\x10\x06\"/\n" +
+	"\x06SCHEMA\x10\x06\"N\n" +
 	"\rTablesRequest\x12\x1e\n" +
 	"\n" +
-	"late_sites\x18\xa2\x02 \x01(\bR\tlateSites\"9\n" +
+	"late_sites\x18\xa2\x02 \x01(\bR\tlateSites\x12\x1d\n" +
+	"\n" +
+	"up_to_date\x18\x9a\x03 \x01(\tR\bupToDate\"_\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xd3\x03\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\x12$\n" +
+	"\runheard_sites\x18\x9a\x03 \x03(\tR\funheardSites\"\xd3\x03\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +

@@ -66,18 +66,22 @@ func (c *Client) SealDespiteFailure(ctx context.Context, table, partition string
 
 // Drop removes an output, a table, or some of a table's rows or a column. It first finds what the
 // request means now, so that a repeat of it removes nothing newer.
-func (c *Client) Drop(ctx context.Context, req *api.DropRequest) (err error) {
+func (c *Client) Drop(ctx context.Context, req *api.DropRequest, unheard ...OnUnheard) (err error) {
 	// A table that has gained rows meanwhile is left as it is, and the drop begins again.
 	const tries = 5
 	for range tries {
-		if err = c.dropAsNow(ctx, proto.CloneOf(req)); connect.CodeOf(err) != connect.CodeAborted || req.GetTable() == "" || req.Version != 0 {
+		if err = c.dropAsNow(ctx, proto.CloneOf(req), unheard); connect.CodeOf(err) != connect.CodeAborted || req.GetTable() == "" || req.Version != 0 {
 			break
 		}
 	}
 	return err
 }
 
-func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest) error {
+// OnUnheard is told, after a drop of some rows, of the sites that did not answer. The loads that those have yet to report stay.
+type OnUnheard func(sites []string)
+
+func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest, onUnheard []OnUnheard) error {
+	var unheard []string
 	if req.GetTable() == "" {
 		out, err := c.FindOutput(ctx, &api.OutputRequest{Job: req.GetOutput(), JobOnly: true})
 		if err == nil {
@@ -86,15 +90,18 @@ func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest) error {
 			return err
 		}
 	} else if req.Version == 0 {
-		tables, err := c.Tables(ctx)
+		now, err := ask(ctx, c, api.BraidClient.Tables, &api.TablesRequest{UpToDate: req.GetTable()})
 		if err != nil {
 			return err
 		}
-		if i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, req.GetTable()) }); i >= 0 {
-			req.Version = tables[i].Version
+		if i := slices.IndexFunc(now.Tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, req.GetTable()) }); i >= 0 {
+			req.Version, unheard = now.Tables[i].Version, now.UnheardSites
 		}
 	}
 	_, err := ask(ctx, c, api.BraidClient.Drop, req)
+	for i := 0; i < len(onUnheard) && err == nil && len(unheard) > 0; i++ {
+		onUnheard[i](unheard)
+	}
 	return err
 }
 

@@ -74,7 +74,11 @@ func dropVerb() *cobra.Command {
 		}
 		redeclare, err := s.declarationLost(ctx, &req)
 		if err == nil {
-			err = s.Drop(ctx, &req)
+			err = s.Drop(ctx, &req, func(sites []string) {
+				if req.Load == "" && req.Partition+req.Site != "" && (req.Site == "" || slices.Contains(sites, req.Site)) {
+					fmt.Fprintf(os.Stderr, "warning: no answer from %s; rows that were loaded there and not yet reported stay, so run this again once `braid status` shows all sites\n", strings.Join(sites, ", "))
+				}
+			})
 		}
 		if err != nil {
 			return err

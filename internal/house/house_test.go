@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"node"},
 	{"web", "pgwire", "flight"},
 	{"service"},
-	{"survey", "membership", "slicer", "compact", "publish", "direct", "follow"},
+	{"survey", "membership", "slicer", "compact", "publish", "fold", "direct", "follow"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead", "budget"},
 	{"ledger", "store", "kernel", "origin", "lake"},

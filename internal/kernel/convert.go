@@ -38,6 +38,8 @@ type Conversion struct {
 	Dir      string          // an empty folder for the splits
 	// SplitBytes, if set, is the size at which a split is cut, in place of half a million rows.
 	SplitBytes int64
+	// Ranges, if set, say that the sources are splits, and give the rows of each to take. A zero one takes all.
+	Ranges []piece.RowRange
 	// InTurn keeps it from the slot that is set aside for short tasks, however long it must then wait.
 	InTurn bool
 }
@@ -108,7 +110,7 @@ func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
 	var sources []Source
 	for _, source := range v.Sources {
 		format, err := formatOf(source.Path, v.Text)
-		if format == fileformat.Parquet {
+		if format == fileformat.Parquet && v.Ranges == nil {
 			err = v.checkParquet(source.Path)
 		}
 		if err == nil {
@@ -147,7 +149,10 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 	var queries []string
 	var scans []*duck.Source
 	for _, b := range all {
-		if b.format == fileformat.Parquet {
+		if v.Ranges != nil {
+			queries = append(queries, v.readSplits(b.paths, kept)...)
+			continue
+		} else if b.format == fileformat.Parquet {
 			queries = append(queries, v.readParquetFiles(b.paths, kept)...)
 			continue
 		}
@@ -186,6 +191,24 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 		return write(fmt.Sprint("FILE_SIZE_BYTES ", mostSmallBytes/2))
 	})
 	return splits, tap, err
+}
+
+// readSplits reads them as a job does, and with as few scans as their ranges allow.
+func (v converter) readSplits(paths []string, kept []piece.Column) (queries []string) {
+	var whole []string
+	for i, path := range paths {
+		rows := v.Ranges[slices.IndexFunc(v.Sources, func(s Source) bool { return s.Path == path })]
+		if rows.Len() == 0 {
+			whole = append(whole, path)
+		}
+		if len(whole) > 0 && (rows.Len() > 0 || i+1 == len(paths)) {
+			queries, whole = append(queries, readParquet(literally(whole), kept)), nil
+		}
+		if rows.Len() > 0 {
+			queries = append(queries, fmt.Sprintf("FROM (%s LIMIT %d OFFSET %d)", readParquet(literally([]string{path}), kept), rows.Len(), rows.From))
+		}
+	}
+	return queries
 }
 
 // copyToSplits writes a query's rows again if the tap finds NaNs that dictionaries would have merged.

@@ -45,10 +45,14 @@ func readParquet(paths []string, columns []piece.Column) string {
 	if len(paths) == 0 {
 		return noRows(columns)
 	}
-	schema := join(columns, func(_ int, c piece.Column) string {
+	numbered, stored := "", slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return c.Type == piece.RowNumberType })
+	if len(stored) < len(columns) {
+		numbered = "file_row_number = true, "
+	}
+	schema := join(stored, func(_ int, c piece.Column) string {
 		return fmt.Sprintf("%s: {name: %[1]s, type: %s, default_value: NULL}", sqltext.Quote(c.Name), sqltext.Quote(c.Type))
 	})
-	return fmt.Sprintf("FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true, schema = MAP {%s})", sqltext.List(paths), schema)
+	return fmt.Sprintf("FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true, %sschema = MAP {%s})", sqltext.List(paths), numbered, schema)
 }
 
 // described reads the rows that DESCRIBE gives.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -180,7 +181,12 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, sto
 		}
 		after := l.Local()
 		after.Store.Floor = trace.Floor
-		fate, err = after.viewLife(ctx, read)
+		if fate, err = after.viewLife(ctx, read); err == nil && fate.Life == Unknown && trace.MayBeMerged {
+			trace.Gone = true
+			after.Store.Floor = revisionOf(ctx, l.current().Store)
+			fate, err = after.viewLife(ctx, read)
+			err = cmp.Or(ctx.Err(), err)
+		}
 	}
 	if err != nil || fate.Life != Kept {
 		return fate, err

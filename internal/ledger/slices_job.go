@@ -85,7 +85,7 @@ func openSliceJobs(t *txn) (open []Job, err error) {
 	return open, err
 }
 
-// UnitOf names one partition of a load that a Table lists.
+// UnitOf names one partition of a load that a Table lists, once that has been Unfolded.
 func UnitOf(load tabledb.Load, partition string) piece.Unit {
 	unit := piece.Unit{Load: load.ID, Partition: partition}
 	if len(load.Hidden) > 0 {
@@ -99,7 +99,7 @@ type unitSet map[piece.Unit]bool
 
 func unitsIn(table tabledb.Table) unitSet {
 	units := make(unitSet, len(table.Loads))
-	for _, load := range table.Loads {
+	for _, load := range tabledb.Unfolded(table.Loads) {
 		for _, p := range load.Partitions {
 			units[UnitOf(load, p.Name)] = true
 		}

@@ -11,7 +11,7 @@ import (
 // ErrUnits says that some slices do not fit a pinned table.
 var ErrUnits = errors.New("slices do not fit the pinned table")
 
-// DivideLoads puts each partition of some loads either within the units or without. It refuses
+// DivideLoads puts each partition of some loads, or each range of a fold's rows, either within the units or without. It refuses
 // units that would not stand for their rows exactly once: one that is given twice, or that the loads do not have.
 func DivideLoads(loads []tabledb.Load, units []piece.Unit) (within, without []tabledb.Load, err error) {
 	if len(units) == 0 {
@@ -22,16 +22,12 @@ func DivideLoads(loads []tabledb.Load, units []piece.Unit) (within, without []ta
 		given[unit] = true
 	}
 	for _, load := range loads {
-		in, out := load, load
-		in.Partitions, out.Partitions = nil, nil
-		for _, p := range load.Partitions {
-			if given[UnitOf(load, p.Name)] {
-				in.Partitions = append(in.Partitions, p)
-			} else {
-				out.Partitions = append(out.Partitions, p)
-			}
-		}
-		if found += len(in.Partitions); len(in.Partitions) > 0 {
+		in, out, n := load.Divided(func(id piece.Owner, partition string) bool {
+			unit := UnitOf(load, partition)
+			unit.Load = id
+			return given[unit]
+		})
+		if found += n; len(in.Partitions) > 0 {
 			within = append(within, in)
 		}
 		if len(out.Partitions) > 0 {

@@ -22,6 +22,7 @@ import (
 	"braid/internal/run/attach"
 	"braid/internal/run/compact"
 	"braid/internal/run/driver"
+	"braid/internal/run/fold"
 	"braid/internal/run/publish"
 	"braid/internal/run/site"
 	"braid/internal/run/slicer"
@@ -78,14 +79,13 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	defer seat.Close()
 	defer siteLog.Close()
 	book := seat.Ledger()
-	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
 	places, err := origin.Open(c.Attach)
 	if err != nil {
 		return err
 	}
 	store.Serve(m, files)
 	site.ServeCensus(m, files, pool)
-	mirror := lists.NewMirror(listFiles, book)
+	mirror, ingesting := lists.NewMirror(listFiles, book), newIngesting(m, book, files, pool)
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	c.capLinks(worker)
 	leading := site.NewLeadService(m, book, pool)
@@ -118,7 +118,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
-		whileLeading(ctx, m, siteLog.Lead, publish.Config{Ledger: book}.Run, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
+		whileLeading(ctx, m, siteLog.Lead, ingesting, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()
 }
@@ -144,6 +144,15 @@ func serveSQLClients(c Config, m *mesh.Mesh, gate *auth.Gate, book *ledger.Ledge
 	return func(ctx context.Context) {
 		defer closeFlight()
 		postgres.Serve(ctx)
+	}
+}
+
+// newIngesting gives the lead's duty of publishing its site's loads, and of folding them.
+func newIngesting(m *mesh.Mesh, book *ledger.Ledger, files *store.Store, pool *kernel.Pool) func(context.Context) {
+	splicer := fold.Splicer{Mesh: m, Store: files, Pool: pool, Locate: site.LocateOwned}
+	folder := fold.New(book, splicer)
+	return func(ctx context.Context) {
+		together(ctx, publish.Config{Ledger: book, Splice: splicer.Splice}.Run, folder.Run)
 	}
 }
 

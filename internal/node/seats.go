@@ -23,6 +23,7 @@ func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *vot
 		return nil, nil, fmt.Errorf("start the ledger: %w", err)
 	}
 	book := seat.Ledger()
+	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
 	siteLog, err := voter.StartSiteLog(m, voter.SiteLogConfig{Dir: c.SiteLogDir(), MemoDir: filepath.Join(c.Identity, siteLogMemo), Ledger: book})
 	if err != nil {
 		seat.Close()

@@ -92,11 +92,13 @@ type Mask struct {
 	Partitions []string `cbor:",omitempty"`
 	Only       bool     `cbor:",omitempty"`
 	By         []Column `cbor:",omitempty"`
+	// Rows, if it has any, leaves out all other rows of each file. It divides a fold between slices and a scan.
+	Rows []RowRange `cbor:",omitempty"`
 }
 
 // OrNil gives nil if the mask leaves all rows.
 func (m Mask) OrNil() *Mask {
-	if !m.Markers && len(m.Partitions) == 0 {
+	if !m.Markers && len(m.Partitions)+len(m.Rows) == 0 {
 		return nil
 	}
 	return &m
@@ -114,6 +116,9 @@ func (m *Mask) Condition() (sql string, columns []Column) {
 		list := sqltext.List(m.Partitions)
 		sql += fmt.Sprintf(" AND (%s IN (%s)) = %v", PartitionSQL(m.By), list[1:len(list)-1], m.Only)
 		columns = append(columns, m.By...)
+	}
+	if len(m.Rows) > 0 {
+		sql, columns = sql+" AND "+AmongRows(m.Rows), append(columns, Column{Name: RowNumberColumn, Type: RowNumberType})
 	}
 	return sql, columns
 }
@@ -133,7 +138,7 @@ func (m *Mask) Compare(other *Mask) int {
 	}
 	a, p := rank(m)
 	b, q := rank(other)
-	return cmp.Or(a-b, slices.Compare(p, q))
+	return cmp.Or(a-b, slices.Compare(p, q), slices.CompareFunc(cmp.Or(m, new(Mask)).Rows, cmp.Or(other, new(Mask)).Rows, RowRange.compare))
 }
 
 // A Census is what one part of a statement's output holds.

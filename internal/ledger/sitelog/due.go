@@ -15,9 +15,7 @@ const (
 	// PublishedWithin is how long a busy site's loads wait. They stay in the log for as long again, for the jobs that run ahead of their records.
 	PublishedWithin = time.Minute
 	// busyLoads in that time make a site busy with a table.
-	busyLoads = 30
-	// LargeLoad, in bytes, gains nothing by being merged.
-	LargeLoad = 32 << 20
+	busyLoads = 20
 	// promptly is two writes over slow links: one that was under way, and the next.
 	promptly = 3 * time.Second
 )
@@ -36,7 +34,7 @@ func (s Standing) IsDue(now time.Time) bool {
 	}
 	isNew := tabledb.NewAt(s.Table, s.Grant.Site)
 	return slices.ContainsFunc(loads, func(load tabledb.Load) bool {
-		return load.Sum().Bytes >= LargeLoad || slices.ContainsFunc(load.Partitions, isNew)
+		return !load.MayMerge() || slices.ContainsFunc(load.Partitions, isNew)
 	})
 }
 

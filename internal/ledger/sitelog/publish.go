@@ -106,9 +106,16 @@ func (p *Publisher) Flush(ctx context.Context, table string) error {
 // publish makes one write, which may leave some loads for the next.
 func (p *Publisher) publish(ctx context.Context, s Standing) (tabledb.Grant, error) {
 	next := tabledb.Publication{Tail: s.Tail, Loads: s.Unpublished(), UpTo: s.Tail.Changed}
-	if len(next.Loads) > loadsAtOnce {
-		next.Loads = next.Loads[:loadsAtOnce]
-		next.UpTo = next.Loads[loadsAtOnce-1].Positions.Last
+	if n := len(next.Loads); n > 1 {
+		batches, err := p.log.Batches().List(ctx, s.Tail.ID)
+		if err != nil {
+			return s.Grant, err
+		}
+		mixed, upTo := tabledb.WithBatches(next.Loads, batches, loadsAtOnce)
+		if upTo < next.Loads[n-1].Positions.Last {
+			next.UpTo = upTo
+		}
+		next.Loads = mixed
 	}
 	if _, err := tabledb.InParallel(ctx, next.Loads, p.mirror); err != nil {
 		return s.Grant, err
@@ -175,9 +182,9 @@ func (p *Publisher) Resume(ctx context.Context, s Standing) error {
 	return p.ledger.Resume(ctx, s.Tail.ID, s.Grant)
 }
 
-// Trim deletes the records that a grant had published. No job may need them.
-func (p *Publisher) Trim(ctx context.Context, table string, g tabledb.Grant) error {
-	return p.log.Change(ctx, table, func(t *tabledb.LogTxn) error {
+// Trim deletes the records that a grant had published, as of the table or earlier. No job may need them.
+func (p *Publisher) Trim(ctx context.Context, table tabledb.History, g tabledb.Grant) error {
+	return p.log.Change(ctx, table.Id, func(t *tabledb.LogTxn) error {
 		tail, err := t.Tail()
 		if err != nil {
 			return err
@@ -185,11 +192,20 @@ func (p *Publisher) Trim(ctx context.Context, table string, g tabledb.Grant) err
 		head := tail.LogHead
 		head.Events = tabledb.Except(head.Events, func(e tabledb.Event) bool { return e.At <= g.Published })
 		old := tail.Loads[:min(len(tail.Loads)-len(tail.After(g.Published)), trimmedAtOnce)]
+		var ended []piece.Owner
 		for _, load := range old {
 			t.Trim(load)
+			if _, published := table.Load(load.ID); !published { // but in a batch
+				ended = append(ended, load.ID)
+			}
 			head.Gate.Trimmed = load.Positions.Last
 		}
-		if len(old) > 0 || len(head.Events) < len(tail.Events) {
+		batches, err := tabledb.TrimBatches(t.Txn.Txn, table.Id, g.Published)
+		if err != nil {
+			return err
+		}
+		head.Gate.MergedBefore = tabledb.NoteMerged(t.Txn.Txn, table.Id, head.Gate.MergedBefore, append(ended, batches...))
+		if len(t.Writes) > 0 || len(head.Events) < len(tail.Events) {
 			head.Gate = following(head.Gate, g)
 			t.PutHead(tail.Name, head)
 		}

@@ -32,6 +32,9 @@ func New(store kv.Store, ledger *tabledb.Ledger) *Log {
 	return l
 }
 
+// Batches has the merged loads that the site has yet to publish.
+func (l *Log) Batches() tabledb.Batches { return tabledb.Batches{Intake: l.Intake} }
+
 // Changes gives, by table id, the position of the last write about each table, and the position of the read.
 func (l *Log) Changes(ctx context.Context) (changed map[string]piece.Position, at piece.Position, err error) {
 	at, err = kv.View(ctx, l.Log.Store, func(t *kv.Txn) (piece.Position, error) {

@@ -170,7 +170,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 			unpaused = h.NeedPause()
 		}
 		isFirstTry := upTo >= t.Barrier.first
-		if err := cmp.Or(unpaused, h.refuseAttached(s), checkMeant(h.Latest(), s), h.Latest().checkHandedOver(s, isFirstTry)); err != nil {
+		if err := cmp.Or(unpaused, h.refuseAttached(s), h.refuseFolded(s.Load), checkMeant(h.Latest(), s), h.Latest().checkHandedOver(s, isFirstTry)); err != nil {
 			return err
 		}
 		asOf, err := t.lastVersionAlike(h, s, upTo)

@@ -30,8 +30,8 @@ func (c *comparison) findLost(ctx context.Context) (map[LoadPartition]bool, erro
 	var loads []Load
 	for _, f := range c.loaded {
 		if f.load.Site == c.site && f.storedAs == "" && !f.Fingerprint.Empty && (f.offered != nil || offered[placeOf(f.Source)]) {
-			if asked[f.unit()] = true; len(loads) == 0 || loads[len(loads)-1].ID != f.load.ID {
-				loads = append(loads, *f.load)
+			if asked[f.held()] = true; len(loads) == 0 || loads[len(loads)-1].ID != f.holder().ID {
+				loads = append(loads, *f.holder())
 			}
 		}
 	}
@@ -57,7 +57,7 @@ func (c *comparison) refuseAppendToLost(lost map[LoadPartition]bool) error {
 	}
 	unoffered := map[identity]*loadedFile{}
 	for _, f := range c.loaded {
-		if lost[f.unit()] && f.offered == nil && !f.Fingerprint.Empty {
+		if lost[f.held()] && f.offered == nil && !f.Fingerprint.Empty {
 			unoffered[placeOf(f.Source)] = f
 		}
 	}
@@ -81,12 +81,12 @@ type repair struct {
 func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
 	byUnit := map[LoadPartition]*repair{}
 	for _, f := range c.loaded {
-		if !lost[f.unit()] || f.Fingerprint.Empty {
+		if !lost[f.held()] || f.Fingerprint.Empty {
 			continue
 		}
-		r := byUnit[f.unit()]
+		r := byUnit[f.held()]
 		if r == nil {
-			r = &repair{load: f.load, unit: f.unit()}
+			r = &repair{load: f.holder(), unit: f.held()}
 			byUnit[r.unit], repairs = r, append(repairs, r)
 		}
 		if r.files++; f.offered != nil && c.readAlike(f) {
@@ -124,11 +124,11 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h History) (begun Loading
 	for i := range c.Sources {
 		s, f := &c.Sources[i], c.same[&c.Sources[i]]
 		switch isLostFile := f != nil && f.offered == s && !f.Fingerprint.Empty; {
-		case isLostFile && healing[f.unit()]:
+		case isLostFile && healing[f.held()]:
 			begun.Sources = append(begun.Sources, *s)
-		case isLostFile && next[f.unit()]:
-			groups[f.load.ID] = append(groups[f.load.ID], *s)
-		case f == nil || !c.readAlike(f) || lost[f.unit()] && !healing[f.unit()]:
+		case isLostFile && next[f.held()]:
+			groups[f.holder().ID] = append(groups[f.holder().ID], *s)
+		case f == nil || !c.readAlike(f) || lost[f.held()] && !healing[f.held()]:
 			rest = append(rest, *s)
 		}
 	}
@@ -154,9 +154,9 @@ func (c *comparison) healableAlone(repairs []*repair) map[LoadPartition]bool {
 			continue
 		}
 		if other, found := first[placeOf(f.Source)]; !found {
-			first[placeOf(f.Source)] = f.unit()
-		} else if other != f.unit() {
-			alone[other], alone[f.unit()] = false, false
+			first[placeOf(f.Source)] = f.held()
+		} else if other != f.held() {
+			alone[other], alone[f.held()] = false, false
 		}
 	}
 	return alone
@@ -223,7 +223,7 @@ func (t *Txn) swapHealed(h History, load Load, heals []LoadPartition) (Load, err
 	}
 	load.Healed, load.First, load.Was, load.Hidden = true, lost.FirstVersion(), lost.LineOfIDs(), lost.Hidden
 	load.Loader, load.HeldBy, load.Began, load.Committed = lost.Loader, lost.HeldBy, lost.Began, lost.Committed
-	load.Positions = lost.Positions
+	load.Positions, load.Members = lost.Positions, lost.Members
 	load.StandsFor, load.Appended, load.SharesFolder = h.Latest().replacements()[lost.ID], lost.Appended, lost.SharesFolder
 	record, _ := h.Load(lost.ID)
 	t.DropFrom(h, record, func(p Partition) bool { return lost.Has(p.Name) })

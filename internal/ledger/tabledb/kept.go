@@ -34,7 +34,11 @@ func (t Table) Lost(earlier Table) map[string][]string {
 func (t Table) holders() map[LoadPartition]*Load {
 	holders := map[LoadPartition]*Load{}
 	for i, load := range t.Loads {
-		for _, id := range load.LineOfIDs() {
+		ids := load.LineOfIDs()
+		for _, folded := range load.Folded {
+			ids = append(ids, folded.ID)
+		}
+		for _, id := range ids {
 			for _, p := range load.Partitions {
 				holders[LoadPartition{id, p.Name}] = &t.Loads[i]
 			}

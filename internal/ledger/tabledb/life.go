@@ -1,9 +1,18 @@
 package tabledb
 
+// This file says what a site's log knows of a load's files (rule 6).
+//
+// A load that was published in a batch never has a record in the ledger, so only the log can say that its own files may go. It leaves a
+// proof of that for a moment, and then only a version: the ledger's leader can tell which of the loads from before that are alive.
+
 import (
 	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 )
 
@@ -13,6 +22,8 @@ type Trace struct {
 	Kept bool
 	// Gone says that the log is done with it. It is dead unless the ledger has it.
 	Gone bool
+	// MayBeMerged says that it is dead if it is not Kept, and the ledger's leader does not know it.
+	MayBeMerged bool
 	// Floor is a revision by which the ledger has had every load that has left the log for it.
 	Floor int64
 }
@@ -20,17 +31,31 @@ type Trace struct {
 // TraceOf goes by the log's leader.
 func (in *Intake) TraceOf(ctx context.Context, table string, load piece.Owner) (Trace, error) {
 	return view(ctx, in.Log, func(t *Txn) (trace Trace, _ error) {
-		kvs, err := t.Peek(TablePrefix+table, loadKey(table, load), InterruptedKey(table, load), batchKey(table, load), GonePrefix+string(load))
+		kvs, err := t.Peek(TablePrefix+table, loadKey(table, load), InterruptedKey(table, load), batchKey(table, load), GonePrefix+string(load), mergedKey(table, string(load)))
 		if err != nil || kvs[0] == nil {
 			return trace, err
 		}
 		var h Head
 		err = kv.Decode(kvs[0].Value, &h)
-		return Trace{Kept: kvs[1] != nil || kvs[2] != nil || kvs[3] != nil, Gone: kvs[4] != nil, Floor: h.Log.Gate.Floor}, err
+		gate, version := h.Log.Gate, versionIn(load)
+		return Trace{
+			Kept: kvs[1] != nil || kvs[2] != nil || kvs[3] != nil, Gone: kvs[4] != nil || kvs[5] != nil, Floor: gate.Floor,
+			MayBeMerged: version < gate.MergedBefore && gate.MergedBefore-version < core.FarBehind, // a restore may have forgotten an older one
+		}, err
 	})
 }
 
-// BatchPrefix begins the keys, in a site's log, of the loads that are being merged from others.
-const BatchPrefix = "batch/"
+func mergedKey(table, load string) string { return "merged/" + table + "/" + load }
 
-func batchKey(table string, id piece.Owner) string { return BatchPrefix + table + "/" + string(id) }
+// NoteMerged leaves the proofs of some loads that are leaving a site's log, in the place of older ones. It gives the gate's next MergedBefore.
+func NoteMerged(t *kv.Txn, table string, before int64, loads []piece.Owner) int64 {
+	if len(loads) == 0 {
+		return before
+	}
+	oldest := versionIn(slices.Min(loads))
+	t.Delete(mergedKey(table, loadIDsFrom(table, 0)), clientv3.WithRange(mergedKey(table, loadIDsFrom(table, oldest))))
+	for _, load := range loads {
+		t.Put(mergedKey(table, string(load)), true)
+	}
+	return max(before, oldest)
+}

@@ -107,7 +107,7 @@ func (h History) namesTypeOf(column string) bool {
 func (h History) newestRows(goes func(Load, Partition) bool) (stays, went int64) {
 	for _, load := range h.Committed {
 		written := load.Since
-		if load.Healed { // in the types that they first had
+		if load.Healed || load.Members > 0 { // in the types that they first had
 			written = load.FirstVersion()
 		}
 		for _, p := range load.Partitions {

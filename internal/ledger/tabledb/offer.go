@@ -89,7 +89,8 @@ type loadedFile struct {
 	// Source has its partition in the offer's spelling. If the load has another, that is storedAs.
 	Source
 	storedAs string
-	load     *Load
+	// load is the one that brought it. If that has been merged, it has only its own id and time, and the rest is of mergedIn.
+	load, mergedIn *Load
 	// offered is the offered file that is taken to be this one, if any.
 	offered *Source
 	// hasNamesake says that it is inherited, and that the heir has a file of its own with its name or path.
@@ -100,6 +101,29 @@ type loadedFile struct {
 
 func (f *loadedFile) unit() LoadPartition {
 	return LoadPartition{f.load.ID, cmp.Or(f.storedAs, f.Partition)}
+}
+
+// holder is the load whose splits have its rows.
+func (f *loadedFile) holder() *Load { return cmp.Or(f.mergedIn, f.load) }
+
+// held is the unit that would have to be healed for it.
+func (f *loadedFile) held() LoadPartition { return LoadPartition{f.holder().ID, f.unit().Partition} }
+
+// filesOf gives each source the load that brought it, so that advice names no more than that.
+func filesOf(load *Load, sources []Source) (files []*loadedFile) {
+	members := map[piece.Owner]*Load{}
+	for _, s := range sources {
+		f := &loadedFile{Source: s, load: load}
+		if of := s.Fingerprint.Member; of != nil {
+			if members[of.ID] == nil {
+				members[of.ID] = new(*load)
+				members[of.ID].ID, members[of.ID].Began = of.ID, of.Began
+			}
+			f.load, f.mergedIn = members[of.ID], load
+		}
+		files = append(files, f)
+	}
+	return files
 }
 
 // partitions has those of the offer's files.
@@ -188,9 +212,7 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 		return nil, err
 	}
 	for i, sources := range lists {
-		for _, s := range sources {
-			files = append(files, &loadedFile{Source: s, load: &chosen[i]})
-		}
+		files = append(files, filesOf(&chosen[i], sources)...)
 	}
 	offer.respell(files)
 	markNamesakes(files, site)

@@ -209,7 +209,7 @@ func WithholdStored(t *Txn, table string) (changed bool, err error) {
 	regions := rules.OfTable(table)
 	for _, load := range h.Committed {
 		var had bool
-		if load.Stats, had = withhold(regions, load.Stats); had && t.Rewritten <= RewrittenAtOnce && len(t.Writes) < core.BuriedAtOnce {
+		if load, had = load.withheldBy(regions); had && t.Rewritten <= RewrittenAtOnce && len(t.Writes) < core.BuriedAtOnce {
 			t.putPartitions(load)
 			changed = true
 		}

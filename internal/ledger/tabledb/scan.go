@@ -115,7 +115,13 @@ func (ls Lists) Scan(ctx context.Context, loads []Load, filter Filter, retry fun
 	}
 	loads, err := Skip(ctx, loads, filter)
 	s := scan{Lists: ls, filter: filter, columns: append([]string{}, filter.Columns()...), retry: retry}
-	for len(loads) > 0 && err == nil {
+	isDivided := func(load Load) bool { return load.only != nil }
+	for i := 0; i < len(loads) && err == nil; i++ {
+		if isDivided(loads[i]) {
+			err = s.addDivided(ctx, loads[i])
+		}
+	}
+	for loads = slices.DeleteFunc(loads, isDivided); len(loads) > 0 && err == nil; {
 		n := prefix(loads[:min(len(loads), loadsAtOnce)], indexBytesAtOnce, func(load Load) int64 { return load.Splits.Index.Size })
 		err, loads = s.addLoads(ctx, loads[:n]), loads[n:]
 	}
@@ -181,6 +187,22 @@ func (s *scan) addLoads(ctx context.Context, loads []Load) error {
 	for len(sections) > 0 && err == nil {
 		n := prefix(sections, splitsAtOnce, func(each section) int64 { return int64(each.Len()) })
 		err, sections = s.addSections(ctx, sections[:n]), sections[n:]
+	}
+	return err
+}
+
+// addDivided reads all of a fold's splits, since only their order says where its units lie.
+func (s *scan) addDivided(ctx context.Context, load Load) error {
+	splits, err := patiently(ctx, s, func() ([]piece.Split, error) { return s.WithStats(ctx, load) })
+	if err != nil {
+		return err
+	}
+	splits = load.masked(splits)
+	verdicts, err := s.filter.Judge(ctx, splits)
+	for i, verdict := range verdicts {
+		if splits[i].Stats, splits[i].Meets = nil, verdict.Meets; !verdict.Skip {
+			s.kept = append(s.kept, splits[i:i+1])
+		}
 	}
 	return err
 }

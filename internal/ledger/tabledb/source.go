@@ -59,6 +59,8 @@ type Fingerprint struct {
 	Size  int64  `cbor:"15,keyasint,omitempty"`
 	// Ahead is the number of the listing that first showed an attached file, if no job had asked for that one.
 	Ahead int64 `cbor:"40,keyasint,omitempty"`
+	// Member says which load brought it, if that has been merged with others.
+	Member *Member `cbor:"41,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.

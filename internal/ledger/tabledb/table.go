@@ -146,6 +146,9 @@ type Load struct {
 	Pending *Pending `cbor:"Pending,omitempty"`
 	// Positions are zero unless its site's log has confirmed it.
 	Positions Positions `cbor:"400,keyasint,omitzero"`
+	// Members counts the users' loads that it was merged from, or is zero (merge.go). Folded is set if it is a fold (fold.go).
+	Members int          `cbor:"410,keyasint,omitempty"`
+	Folded  []FoldedLoad `cbor:"411,keyasint,omitempty"`
 	// Judged and Listing are set only in a site's log. They are the version of the table that its commit was checked
 	// against, and the bytes of Sources if those are no file.
 	Judged  int64  `cbor:"401,keyasint,omitempty"`
@@ -157,6 +160,8 @@ type Load struct {
 	key    string        // where the ledger has it
 	Parts  []piece.Split `cbor:"-" json:"-"` // if it stands for a site's share of an output or a SQL table; see AddPart
 
+	// only has, by partition, the rows that Divided has left it.
+	only             map[string][]piece.RowRange
 	withheld         int   // of its Stats
 	created, written int64 // the revisions of its record; the second only while it is open
 }

@@ -76,18 +76,25 @@ func (b *indexBuilder) extend(loads []Load) {
 		if len(load.Marks) >= mostMarks {
 			add(sampledMark)
 		}
-		name, arrived := load.kind(), arrivalOf(*load)
-		kind := b.kinds[name]
-		isEarliest := kind.loads == 0 || arrived.Before(kind.earliest)
-		if isEarliest {
-			kind.earliest = arrived
+		arrivals := Unfolded(loads[place : place+1])
+		for i := range arrivals {
+			b.addIfTypical(&arrivals[i], place)
 		}
-		if kind.loads++; isEarliest || kind.loads <= await.ManyDeliveries {
-			b.typical, b.typicalAt = append(b.typical, *load), append(b.typicalAt, place)
-		}
-		b.kinds[name] = kind
 	}
 	b.loads = loads
+}
+
+func (b *indexBuilder) addIfTypical(load *Load, place int) {
+	name, arrived := load.kind(), arrivalOf(*load)
+	kind := b.kinds[name]
+	isEarliest := kind.loads == 0 || arrived.Before(kind.earliest)
+	if isEarliest {
+		kind.earliest = arrived
+	}
+	if kind.loads++; isEarliest || kind.loads <= await.ManyDeliveries {
+		b.typical, b.typicalAt = append(b.typical, *load), append(b.typicalAt, place)
+	}
+	b.kinds[name] = kind
 }
 
 // kind is the same for loads that have come the same way, into the same partitions, and lack the same columns.

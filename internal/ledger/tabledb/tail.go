@@ -41,6 +41,8 @@ type Gate struct {
 	Trimmed piece.Position `cbor:"5,keyasint,omitempty"`
 	// Claim is where the gate was last shut for a Load.
 	Claim piece.Position `cbor:"6,keyasint,omitempty"`
+	// MergedBefore stands for the proofs of the merged loads whose ids have an earlier version (life.go).
+	MergedBefore int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // IsShut reports whether offers, commits and seals must wait.

@@ -159,7 +159,7 @@ func (f *copyFinder) partsOf(ctx context.Context, slice copySlice) ([]piece.Part
 
 func unitSizes(table *tabledb.Table) map[piece.Unit]int64 {
 	sizes := map[piece.Unit]int64{}
-	for _, load := range table.Loads {
+	for _, load := range tabledb.Unfolded(table.Loads) {
 		for _, p := range load.Partitions {
 			sizes[ledger.UnitOf(load, p.Name)] = p.Bytes
 		}

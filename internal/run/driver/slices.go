@@ -202,6 +202,7 @@ func (f *SliceFinder) SliceableShare(ctx context.Context, stage *piece.Stage, si
 }
 
 func judgeUnits(ctx context.Context, loads []tabledb.Load, filter tabledb.Filter, recipe slicing.Recipe) (offer job.Offer, err error) {
+	loads = tabledb.Unfolded(loads)
 	var standIns []piece.Split
 	for _, load := range loads {
 		for _, p := range load.Partitions {

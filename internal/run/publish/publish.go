@@ -22,6 +22,8 @@ import (
 // Config is what a node lends to its publisher.
 type Config struct {
 	Ledger *ledger.Ledger
+	// Splice writes the splits of a batch.
+	Splice tabledb.Splicer
 }
 
 // A term is one unbroken spell as the lead.
@@ -99,7 +101,7 @@ func (t *term) wake(table string) {
 	if t.woken[table] == nil {
 		woken := make(chan struct{}, 1)
 		t.woken[table] = woken
-		t.running.Go(func() { t.work(&worker{Config: t.Config, table: table}, woken) })
+		t.running.Go(func() { t.work(&worker{Config: t.Config, table: table, batcher: &batcher{term: t}}, woken) })
 	}
 	select {
 	case t.woken[table] <- struct{}{}:

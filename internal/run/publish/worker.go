@@ -28,6 +28,7 @@ type worker struct {
 	Config
 	table, name string
 	isBusy      bool
+	batcher     *batcher
 	// These say since when it has seen this unpublished load first in the tail, this pause and this claim.
 	waiting, claimed spell[piece.Position]
 	paused           spell[int64]
@@ -80,7 +81,8 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 	switch waited, claimed, paused := w.waiting.see(first), w.claimed.see(claim), w.paused.see(pause); {
 	case claimed > sitelog.LongestClaim:
 		return lookEvery, p.Settle(ctx, s.Tail)
-	case !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || waited >= sitelog.PublishedWithin:
+	case !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || w.batcher.isDone(s, waited):
+		w.batcher.see(s) // a dark site goes on merging
 		return lookEvery, p.Flush(ctx, w.table)
 	case paused > tabledb.LongestPause:
 		return lookEvery, p.Resume(ctx, s)
@@ -88,6 +90,7 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		w.marks = nil
 		return 0, nil
 	}
+	w.batcher.see(s)
 	return lookEvery, w.trim(ctx, s)
 }
 
@@ -114,5 +117,5 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 		return nil
 	}
 	w.marks = w.marks[n-1:]
-	return w.Ledger.Log.Publishing.Trim(ctx, w.table, w.marks[0].Grant)
+	return w.Ledger.Log.Publishing.Trim(ctx, s.Table, w.marks[0].Grant)
 }

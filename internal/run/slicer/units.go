@@ -16,6 +16,7 @@ import (
 
 // unitsOf lists a table's units in their order of arrival. One whose partition has no date is dated by the bounds of the clock column.
 func unitsOf(table tabledb.Table, clock string) (units []waves.Unit) {
+	table.Loads = tabledb.Unfolded(table.Loads)
 	spans := map[string]waves.Span{}
 	for _, load := range table.Loads {
 		for _, p := range load.Partitions {

@@ -12,6 +12,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
+	"braid/internal/run/fold"
 	"braid/internal/serve/auth"
 )
 
@@ -41,6 +42,8 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 	case req.Column == "":
 		if rows == (tabledb.Selection{}) {
 			err = reserveForLoads(ctx, s.Ledger, req.GetTable())
+		} else if rows.Load != "" {
+			err = fold.Separate(ctx, s.Mesh, s.Ledger, req.GetTable(), rows.Load)
 		}
 		if err == nil {
 			_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), rows, req.Version)
@@ -57,6 +60,19 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 	}
 	auth.Audit(ctx, "drop input", err, "table", req.GetTable(), "partition", req.Partition, "site", req.Site, "load", req.Load, "column", req.Column)
 	return new(api.Done), err
+}
+
+// bringUpToDate comes before the read of the version that a drop is for, so that this has every load that has been confirmed.
+// It gives the sites that did not answer.
+func bringUpToDate(ctx context.Context, l *ledger.Ledger, table string) ([]piece.Site, error) {
+	if table == "" || !auth.From(ctx).May(auth.Administer) {
+		return nil, nil
+	}
+	unheard, err := tabledb.Barriers{Ledger: &l.TableDB}.Flush(ctx, table)
+	if errors.Is(err, core.ErrUndecodable) { // such a table can still be dropped
+		return nil, nil
+	}
+	return unheard, err
 }
 
 func (s *Service) dropOutput(ctx context.Context, ref string) error {

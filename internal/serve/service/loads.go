@@ -25,6 +25,7 @@ const surveyFor = 30 * time.Second
 func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsResponse, error) {
 	reading, cancel := patiently(ctx)
 	defer cancel()
+	publishOwn(reading, s.Ledger, req.Table)
 	table, err := s.Ledger.Table(reading, req.Table)
 	if err := cmp.Or(checkPartition(req.Partition), err); err != nil {
 		return nil, err
@@ -33,6 +34,11 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 	defer cancel()
 	selection := tabledb.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}.In(table)
 	res, loads, replaced := new(api.LoadsResponse), selection.Select(table.Loads), selection.Select(table.Replaced)
+	if !req.Lost { // only a whole load can be healed
+		if loads, err = asLoaded(ctx, s.Ledger, table, selection, loads); err != nil {
+			return nil, err
+		}
+	}
 	switch displaced := table.ReplacedBy(selection.Load); {
 	case req.Lost:
 		loads, err = s.onlyLost(ctx, loads)
@@ -58,6 +64,33 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 	}
 	slices.SortStableFunc(res.Loads, func(a, b *api.TableLoad) int { return a.Began.AsTime().Compare(b.Began.AsTime()) })
 	return res, err
+}
+
+// publishOwn has a listing show what a busy site has just loaded, if the ledger takes that soon.
+func publishOwn(ctx context.Context, l *ledger.Ledger, table string) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	_ = l.Log.Publisher.Flush(ctx, tabledb.TableID(table))
+}
+
+// asLoaded puts in the place of each merged load those that users made. One that the selection names is listed as it is.
+func asLoaded(ctx context.Context, l *ledger.Ledger, table tabledb.Table, selection tabledb.Selection, selected []tabledb.Load) ([]tabledb.Load, error) {
+	merges := tabledb.Merges{Ledger: &l.TableDB}
+	if selection.Load != "" {
+		holder, found, err := merges.Holder(ctx, table, selection.Load)
+		if !found || slices.ContainsFunc(holder.Partitions, tabledb.Partition.HasEnded) {
+			return selected, err
+		}
+		members, err := merges.MembersOf(ctx, holder)
+		return selection.Select(members), err
+	}
+	members, err := tabledb.InParallel(ctx, selected, func(ctx context.Context, load tabledb.Load) ([]tabledb.Load, error) {
+		if members, err := merges.MembersOf(ctx, load); err == nil {
+			return members, nil
+		}
+		return []tabledb.Load{load}, ctx.Err() // its list is out of reach
+	})
+	return slices.Concat(members...), err
 }
 
 func tableLoadOf(load tabledb.Load) *api.TableLoad {

@@ -88,7 +88,7 @@ func (st staleness) hasOtherRows(ctx context.Context, j ledger.Job, pin tabledb.
 	}
 	var added []piece.Split
 	seen := map[string]bool{}
-	for _, load := range now.Loads {
+	for _, load := range tabledb.Unfolded(now.Loads) {
 		if j.ReadInTail(pin.Table, load) {
 			continue
 		}

@@ -22,6 +22,10 @@ import (
 func (s *Service) Tables(ctx context.Context, req *api.TablesRequest) (*api.TablesResponse, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
+	unheard, err := bringUpToDate(ctx, s.Ledger, req.UpToDate)
+	if err != nil {
+		return nil, err
+	}
 	tables, err := s.Ledger.Tables(ctx)
 	if err != nil {
 		return nil, err
@@ -35,7 +39,7 @@ func (s *Service) Tables(ctx context.Context, req *api.TablesRequest) (*api.Tabl
 		}
 		return table
 	}))
-	return &api.TablesResponse{Tables: listed}, err
+	return &api.TablesResponse{Tables: listed, UnheardSites: each(unheard, text)}, err
 }
 
 func tableOf(t tabledb.Table) *api.Table {

@@ -1,0 +1,77 @@
+package publish
+
+// This file merges a busy site's loads before they are published. It runs beside the table's worker, so no seal or barrier waits for it.
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/sitelog"
+	"braid/internal/ledger/tabledb"
+)
+
+const (
+	// mostMembers are merged without waiting for the minute to end. Their list of files is some 100 KB.
+	mostMembers = 512
+	mergeLimit  = time.Minute
+)
+
+// A batcher belongs to one table's worker.
+type batcher struct {
+	term *term
+	// begun is the last position that it has begun to merge, and done the last that it has merged or failed to.
+	begun   piece.Position
+	done    atomic.Int64
+	waiting spell[piece.Position]
+}
+
+// isDone reports whether loads that have waited so long should be published, merged or not.
+func (b *batcher) isDone(s sitelog.Standing, waited time.Duration) bool {
+	return len(s.Unpublished()) > 0 && (piece.Position(b.done.Load()) >= s.Unpublished()[0].Positions.First || waited > sitelog.PublishedWithin+mergeLimit)
+}
+
+// see begins to merge the loads that have waited long enough, unless it is still merging earlier ones.
+func (b *batcher) see(s sitelog.Standing) {
+	loads, first := s.Tail.After(max(b.begun, s.Grant.Published)), piece.Position(0)
+	if len(loads) > 0 {
+		first = loads[0].Positions.First
+	}
+	isDue := b.waiting.see(first) >= sitelog.PublishedWithin || len(loads) >= mostMembers
+	if !isDue || piece.Position(b.done.Load()) < b.begun {
+		return
+	}
+	loads = loads[:min(len(loads), mostMembers)]
+	upTo := loads[len(loads)-1].Positions.Last
+	b.begun = upTo
+	b.term.running.Go(func() {
+		defer b.term.wake(s.Tail.ID)
+		defer b.done.Store(int64(upTo))
+		if err := b.merge(s.Tail.ID, loads); err != nil && !errors.Is(err, core.ErrChanged) && b.term.ctx.Err() == nil {
+			slog.Warn("publish: merge small loads; they will be published one by one", "table", s.Tail.Name, "err", err)
+		}
+	})
+}
+
+func (b *batcher) merge(table string, loads []tabledb.Load) error {
+	ctx, cancel := context.WithTimeout(b.term.ctx, mergeLimit)
+	defer cancel()
+	book, judged := b.term.Ledger, int64(0)
+	for _, load := range loads {
+		judged = max(judged, load.Judged)
+	}
+	h, err := tabledb.Publications{Ledger: &book.TableDB}.Table(ctx, table, judged)
+	if err != nil {
+		return err
+	}
+	for _, alike := range tabledb.Alike(h, loads) {
+		if len(alike) > 1 {
+			err = errors.Join(err, book.Log.Batches().Make(ctx, b.term.Splice, h, alike))
+		}
+	}
+	return err
+}
