@@ -80,7 +80,7 @@ func masked(mask *piece.Mask, columns []piece.Column, read func([]piece.Column) 
 	}
 	condition, needed := mask.Condition()
 	needed = slices.DeleteFunc(needed, func(c piece.Column) bool {
-		return slices.ContainsFunc(columns, func(other piece.Column) bool { return sqltext.SameName(c.Name, other.Name) })
+		return c.Type != piece.RowNumberType && slices.ContainsFunc(columns, func(other piece.Column) bool { return sqltext.SameName(c.Name, other.Name) })
 	})
 	names := join(columns, func(_ int, c piece.Column) string { return sqltext.Name(c.Name) })
 	return fmt.Sprintf("FROM (SELECT %s %s WHERE %s)", names, read(slices.Concat(columns, needed)), condition)

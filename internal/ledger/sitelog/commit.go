@@ -57,11 +57,14 @@ func (p *Publisher) Commit(ctx context.Context, s tabledb.Staged) (tabledb.Load,
 
 // claim shuts the gate for a load.
 func (p *Publisher) claim(ctx context.Context, table string, s tabledb.Staged) (claim piece.Position, err error) {
-	for waited := false; ; waited = true {
+	for waited, claimant := false, tabledb.Nonce(); ; waited = true {
 		var sent piece.Position
 		err = p.changeGate(ctx, table, s.Table, func(t *tabledb.LogTxn, gate tabledb.Gate) (tabledb.Gate, error) {
 			tail, _ := t.Tail()
 			switch {
+			case gate.Load != "" && gate.Claimant == claimant: // the answer was lost
+				sent = gate.Claim
+				return gate, nil
 			case gate.Load != "": // even for this load, since that may be by another node
 				return gate, errClaimed
 			case waited || !slices.ContainsFunc(tail.Open, func(open tabledb.Load) bool { return open.ID == s.Load.ID }):
@@ -69,7 +72,7 @@ func (p *Publisher) claim(ctx context.Context, table string, s tabledb.Staged) (
 			}
 			t.GuardAll() // so its position is after every load's, and the load is still open
 			sent = tail.Position + 1
-			gate.Load, gate.Claim = s.Load.ID, sent
+			gate.Load, gate.Claim, gate.Claimant = s.Load.ID, sent, claimant
 			return gate, nil
 		})
 		if !errors.Is(err, errClaimed) {

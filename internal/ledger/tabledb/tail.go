@@ -39,8 +39,9 @@ type Gate struct {
 	Load   piece.Owner `cbor:"4,keyasint,omitempty"`
 	// Trimmed is the position of the last load that has left the log.
 	Trimmed piece.Position `cbor:"5,keyasint,omitempty"`
-	// Claim is where the gate was last shut for a Load.
-	Claim piece.Position `cbor:"6,keyasint,omitempty"`
+	// Claim is where the gate was last shut for a Load, and Claimant tells the call that did so from another try at that load.
+	Claim    piece.Position `cbor:"6,keyasint,omitempty"`
+	Claimant string         `cbor:"8,keyasint,omitempty"`
 	// MergedBefore stands for the proofs of the merged loads whose ids have an earlier version (life.go).
 	MergedBefore int64 `cbor:"7,keyasint,omitempty"`
 }
