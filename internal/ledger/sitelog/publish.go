@@ -182,9 +182,13 @@ func (p *Publisher) Resume(ctx context.Context, s Standing) error {
 	return p.ledger.Resume(ctx, s.Tail.ID, s.Grant)
 }
 
-// Trim deletes the records that a grant had published, as of the table or earlier. No job may need them.
-func (p *Publisher) Trim(ctx context.Context, table tabledb.History, g tabledb.Grant) error {
-	return p.log.Change(ctx, table.Id, func(t *tabledb.LogTxn) error {
+// Trim deletes the records that a grant had published. No job may need them.
+func (p *Publisher) Trim(ctx context.Context, id string, g tabledb.Grant) error {
+	table, err := p.ledger.Table(ctx, id, g.Written)
+	if err != nil {
+		return err
+	}
+	return p.log.Change(ctx, id, func(t *tabledb.LogTxn) error {
 		tail, err := t.Tail()
 		if err != nil {
 			return err

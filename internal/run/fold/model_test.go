@@ -194,7 +194,7 @@ func (w *world) publish(site piece.Site) {
 func (w *world) trim(site piece.Site) {
 	p := w.books[site].Log.Publishing
 	s := ok(p.Read(w.ctx, tabledb.TableID(table)))
-	must(p.Trim(w.ctx, s.Table, s.Grant))
+	must(p.Trim(w.ctx, s.Table.Id, s.Grant))
 	for _, load := range s.Tail.Loads {
 		if _, published := s.Table.Load(load.ID); !published && load.Positions.Last <= s.Grant.Published {
 			w.reached["a member that has left the log"]++

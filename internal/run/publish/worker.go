@@ -117,5 +117,5 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 		return nil
 	}
 	w.marks = w.marks[n-1:]
-	return w.Ledger.Log.Publishing.Trim(ctx, s.Table, w.marks[0].Grant)
+	return w.Ledger.Log.Publishing.Trim(ctx, w.table, w.marks[0].Grant)
 }
