@@ -18,6 +18,7 @@ import (
 	"braid/internal/decide/job"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 )
 
@@ -31,6 +32,7 @@ func sound() Picture {
 	for _, name := range []piece.Site{"a", "b", "c"} {
 		lead := piece.Node(name + "/0")
 		p.Sites = append(p.Sites, Site{Name: name, Census: Census{Lead: lead, Up: 2}, Checkup: Checkup{Room: 0.5, Expiring: lead, Expires: p.Now.AddDate(0, 9, 0)}})
+		p.Sites[len(p.Sites)-1].Checkup.Log = []voter.Standing{{Member: voter.Member{Node: lead}, Phase: voter.Serving}}
 		p.Seats = append(p.Seats, Seat{Node: lead, Votes: true, Serving: true})
 	}
 	return p
@@ -84,14 +86,19 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"quorum warning: the ledger would stop without site c,":       func(p *Picture, _ *Site) { p.Seats[1].Node = "c/1" },
 		"quorum warning: the ledger has only one member":              func(p *Picture, b *Site) { p.Seats, b.Leaving = p.Seats[:1], true },
 		"quorum failure: a/0 cannot read":                             func(p *Picture, _ *Site) { p.Unread = "timeout" },
-		"ledger warning: the ledger is nearly full":                   func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
-		"ledger failure: the ledger is full":                          func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
-		"copies warning: 1 output is short":                           func(p *Picture, _ *Site) { p.Thin.Outputs, p.Thin.Single = 1, 2 },
-		"copies warning: b is still counting":                         func(_ *Picture, b *Site) { b.Checkup.Auditing = true },
-		"copies warning: too few nodes have 3":                        func(_ *Picture, b *Site) { b.Short = 3 },
-		"copies warning: b lacks 1 part":                              func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },
-		"copies failure: no live node has 4 splits":                   func(_ *Picture, b *Site) { b.Checkup.Lost = map[string]int{"t": 4} },
-		"disks failure: the disk is full at b/1":                      func(_ *Picture, b *Site) { b.Full = []piece.Node{"b/1"} },
+		"quorum warning: site b has no log yet":                       func(_ *Picture, b *Site) { b.Checkup.Log = nil },
+		"quorum failure: the log of site b has no quorum":             func(_ *Picture, b *Site) { b.Checkup.Log[0].Phase = voter.Silent },
+		"quorum warning: the log of site b is short of members: b/1 is catching up": func(_ *Picture, b *Site) {
+			b.Checkup.Log = append(b.Checkup.Log, voter.Standing{Member: voter.Member{Node: "b/1", Learner: true}, Phase: voter.Learning})
+		},
+		"ledger warning: the ledger is nearly full": func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
+		"ledger failure: the ledger is full":        func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
+		"copies warning: 1 output is short":         func(p *Picture, _ *Site) { p.Thin.Outputs, p.Thin.Single = 1, 2 },
+		"copies warning: b is still counting":       func(_ *Picture, b *Site) { b.Checkup.Auditing = true },
+		"copies warning: too few nodes have 3":      func(_ *Picture, b *Site) { b.Short = 3 },
+		"copies warning: b lacks 1 part":            func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },
+		"copies failure: no live node has 4 splits": func(_ *Picture, b *Site) { b.Checkup.Lost = map[string]int{"t": 4} },
+		"disks failure: the disk is full at b/1":    func(_ *Picture, b *Site) { b.Full = []piece.Node{"b/1"} },
 		"disks warning: under 5%": func(_ *Picture, b *Site) {
 			b.Checkup.add("b/1", Vitals{Node: "b/1", Free: 4, Size: 100, Expires: b.Checkup.Expires})
 		},
