@@ -17,6 +17,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/mesh/meshtest"
 )
 
@@ -32,14 +33,14 @@ type site struct {
 	stops  map[piece.Node]func()
 
 	mu        sync.Mutex
-	epochs    map[Epoch]bool // that have been prepared
+	epochs    map[sitelog.Epoch]bool // that have been prepared
 	confirmed map[string]int64
 }
 
 func startSite(t *testing.T, size int) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	s := &site{t: t, ctx: ctx, dir: t.TempDir(), ledger: ledgertest.Client(t), logs: map[piece.Node]*SiteLog{}, stops: map[piece.Node]func(){}}
-	s.epochs, s.confirmed = map[Epoch]bool{}, map[string]int64{}
+	s.epochs, s.confirmed = map[sitelog.Epoch]bool{}, map[string]int64{}
 	for i := range size {
 		s.nodes = append(s.nodes, piece.Node(fmt.Sprint("a/", i)))
 	}
@@ -71,7 +72,7 @@ func (s *site) start(nodes ...piece.Node) {
 		l, err := StartSiteLog(m, SiteLogConfig{
 			Dir: filepath.Join(s.disk(node), "site-log"), MemoDir: filepath.Join(s.dir, string(node), "memo"),
 			Log: slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("node", node), Ledger: ledgertest.Open(s.ledger, m.Identity(), nil, 1),
-			Prepare: func(_ context.Context, _ kv.Store, e Epoch) error {
+			Prepare: func(_ context.Context, _ kv.Store, e sitelog.Epoch) error {
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				s.epochs[e] = true
@@ -187,7 +188,7 @@ func (s *site) missing() (n int) {
 func (s *site) wantWhole() {
 	s.t.Helper()
 	s.write()
-	if n := s.missing(); n > 0 || len(s.epochs) != 1 || !s.epochs[Epoch{}] {
+	if n := s.missing(); n > 0 || len(s.epochs) != 1 || !s.epochs[sitelog.Epoch{}] {
 		s.t.Fatalf("the log lacks %d of %d confirmed writes, and has had the epochs %v", n, len(s.confirmed)-1, s.epochs)
 	}
 }
@@ -196,7 +197,7 @@ func (s *site) wantWhole() {
 func (s *site) wantNewEpoch() {
 	s.t.Helper()
 	s.write()
-	if now := uint64(s.confirmed["newest"] >> epochBits); now == 0 || !s.epochs[Epoch{now, true}] {
+	if now := uint64(s.confirmed["newest"] >> epochBits); now == 0 || !s.epochs[sitelog.Epoch{Number: now, MayLack: true}] {
 		s.t.Fatalf("the log is in epoch %d, and has prepared %v", now, s.epochs)
 	}
 }

@@ -97,13 +97,19 @@ func (l *SiteLog) Lead(ctx context.Context) {
 // A founder is invited just once, so one that loses its disk never comes back in the same seat.
 func (l *SiteLog) found(ctx context.Context, withWhoever bool) error {
 	v := l.voter
-	if len(l.poll(ctx, v.mesh.Live()).Members) > 0 {
+	asking, cancel := context.WithTimeout(ctx, greetTimeout)
+	answers := v.greet(asking, v.mesh.Live(), greeting{}, nil)
+	cancel()
+	if known, _ := v.known(); len(known.Members) > 0 {
 		return nil
 	}
 	if record, err := l.readRecord(ctx); err != nil || len(record.MemberList.Members) > 0 {
 		return err
 	}
 	nodes := rosterOf(v.mesh)
+	for i := range nodes {
+		nodes[i].Alive = answers[nodes[i].Node].Phase != Silent
+	}
 	var members []Member
 	for _, node := range nodes.founders(v.mesh.Self()) {
 		members = append(members, Member{Seat: newSeat(), Node: node})
@@ -113,7 +119,7 @@ func (l *SiteLog) found(ctx context.Context, withWhoever bool) error {
 	}
 	memberList := newMemberList(l.nextOrigin(Origin{}), 0, members)
 	// The end of this node's term must not come between the claim and the invitations.
-	ctx, cancel := context.WithTimeout(v.ctx, succeedWithin)
+	ctx, cancel = context.WithTimeout(v.ctx, succeedWithin)
 	defer cancel()
 	if err := l.claim(ctx, memberList); err != nil {
 		return err

@@ -21,6 +21,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/mesh"
 )
 
@@ -41,33 +42,26 @@ type logRecord struct {
 	LedgerEra uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-// An Epoch is a stretch of a log's history in which no write was lost. The first has the number 0.
-type Epoch struct {
-	Number uint64
-	// MayLack says that the epoch began from a copy which may lack confirmed writes. It is not set if
-	// a restore of the ledger came first, since the operator then knows that recent loads are gone.
-	MayLack bool
-}
-
 // SiteLogConfig says where a node keeps its part of its site's log.
 type SiteLogConfig struct {
 	// Dir and MemoDir are as in Config, and must not be the ledger's.
 	Dir, MemoDir string
 	Log          *slog.Logger
 	Ledger       *ledger.Ledger
-	// Prepare makes an epoch fit for use. Each node's calls wait until it has succeeded there, so it must recognise its own effect.
-	Prepare func(context.Context, kv.Store, Epoch) error
+	// Prepare makes the log fit for use, in each epoch and after each restore of the ledger. Every node's calls
+	// wait until it has succeeded there, so it must recognise its own effect.
+	Prepare func(context.Context, kv.Store, sitelog.Epoch) error
 }
 
 // A SiteLog is one node's part in its site's log, whether or not it holds a seat.
 type SiteLog struct {
 	voter   *Voter
 	book    *ledger.Ledger
-	prepare func(context.Context, kv.Store, Epoch) error
+	prepare func(context.Context, kv.Store, sitelog.Epoch) error
 	// preparing has room for one caller.
 	preparing chan struct{}
-	// prepared is one more than the number of the last epoch that Prepare has succeeded in.
-	prepared atomic.Uint64
+	// prepared is the last epoch that Prepare has succeeded in.
+	prepared atomic.Pointer[sitelog.Epoch]
 }
 
 // StartSiteLog takes up the node's seat, if it has one. It waits for neither the log nor the ledger.
@@ -114,7 +108,7 @@ func (l *SiteLog) storeOn(voters kv.Voters) kv.Store {
 // Pick gives a client only of an epoch that has been prepared. A client never connects to another epoch's member.
 func (l *SiteLog) Pick(ctx context.Context) (*clientv3.Client, error) {
 	client, epoch, err := l.voter.finder.pick(ctx)
-	if err != nil || l.prepare == nil || l.prepared.Load() > epoch {
+	if err != nil || l.prepare == nil || l.isPrepared(epoch) {
 		return client, err
 	}
 	select {
@@ -123,13 +117,22 @@ func (l *SiteLog) Pick(ctx context.Context) (*clientv3.Client, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if memberList, _ := l.voter.known(); l.prepared.Load() <= memberList.Epoch {
-		if err := l.prepare(ctx, l.unprepared(), Epoch{memberList.Epoch, memberList.MayLack}); err != nil {
+	if _, err := l.book.Voters.Pick(ctx); err != nil { // a node that has just started learns of a restore that way
+		return nil, err
+	}
+	if memberList, _ := l.voter.known(); !l.isPrepared(memberList.Epoch) {
+		next := sitelog.Epoch{Number: memberList.Epoch, MayLack: memberList.MayLack, LedgerEra: l.ledgerEra()}
+		if err := l.prepare(ctx, l.unprepared(), next); err != nil {
 			return nil, fmt.Errorf("prepare the site's log: %w", err)
 		}
-		l.prepared.Store(memberList.Epoch + 1)
+		l.prepared.Store(&next)
 	}
 	return client, nil
+}
+
+func (l *SiteLog) isPrepared(epoch uint64) bool {
+	last := l.prepared.Load()
+	return last != nil && last.Number >= epoch && last.LedgerEra == l.ledgerEra()
 }
 
 // Urge has the node look for a better member more often.
@@ -144,7 +147,7 @@ func (l *SiteLog) records() core.Collection[logRecord] {
 
 func (l *SiteLog) site() string { return string(l.voter.mesh.Self().Site()) }
 
-func (l *SiteLog) ledgerEra() uint64 { return l.book.Core.Voters.Era() }
+func (l *SiteLog) ledgerEra() uint64 { return l.book.Voters.Era() }
 
 // readRecord gives an empty record if there is none.
 func (l *SiteLog) readRecord(ctx context.Context) (logRecord, error) {
