@@ -30,22 +30,18 @@ Only the tail is new to the rest of braid. A published batch has an owner, a lis
 It is package `voter` again, with another roster. So it has the seats, the marks that detect an old disk, the scrub and the steward. Racks take the place of sites in `seating`.
 Its heartbeat is 100 ms, its folder is `<data>/site-log`, and its members avoid the lead and the ledger's voter.
 
-| Nodes at the site | Members | A write is confirmed when | It goes on without |
+| Nodes at the site | Voters | A write is confirmed when | It goes on without |
 |---|---|---|---|
-| 1 | One voter | That has synced it | Nothing, as today |
-| 2 | One voter and one learner | Both have it, as in a [cluster of two sites](../docs/ledger.md#clusters-of-two-sites) | Either node, while the ledger is in reach |
-| 3 to 6 | Three voters | Two have it | Any node |
-| 7 or more | Five voters, in different racks if possible | Three have it | Any two nodes |
+| 1 | One | That has synced it | Nothing, as before |
+| 2 | Two | Both have it | Either node, while the ledger is in reach |
+| 3 to 6 | Three | Two have it | Any node, and later a second |
+| 7 or more | Five, in different racks if possible | Three have it | Any two nodes |
 
-Two voters would stop at any failure, so at a site of two nodes the global ledger breaks the tie. Its record `log/SITE` has the log's *epoch* and says whether the learner is in step.
-A voter that has lost its learner clears that flag by compare-and-swap before it confirms anything alone. A learner that has lost its voter raises the epoch, which it may only while the flag is set, and starts from its own copy.
-A node cannot tell that it has been superseded, but then it confirms nothing, since that needs the learner or the flag. A site of two nodes that is dark and has one down cannot load. Today it cannot either.
-
-A site that has lost most of its members for a minute gets a new epoch in the same way, from its newest surviving copy. That copy may lack confirmed loads, which [leaves a debt](#lost-logs).
+The ledger's record of each log has its members, and a compare-and-swap on it decides who may found the log or begin a new era of it. [The site's log](site-log.md) says how, and where that departs from the first design.
 
 ## The records
 
-A *position* is the log's epoch and revision. All keys below are under the table's id.
+A *position* is the log's revision, whose high bits are its epoch. All keys below are under the table's id.
 
 | In the site's log | Holds | Deleted |
 |---|---|---|
@@ -57,7 +53,7 @@ A *position* is the log's epoch and revision. All keys below are under the table
 
 | In the global ledger | Holds |
 |---|---|
-| `log/SITE` | The epoch, the members, and the flag for two nodes |
+| `log/SITE` | The era, the epoch and the members |
 | `grant/TABLE/SITE` | That the site may confirm loads of this table with these columns; the position that it has published; and who has paused it. The site's first load writes it, and the site gives it back after a week without loads |
 | `load/TABLE/ID` | A batch or a fold: today's `Load`, with `Positions` and `Units`. A large load is published by itself, unmerged |
 | The head's `FailedLoads` | The site's summary of its debts, as now. It serves status, alerts and the first look of the gate. The debts themselves leave the ledger |
@@ -166,28 +162,28 @@ Each row is written three times. A load with a split of 32 MB or more skips both
 ## Backups, restores, drains and old disks
 
 - **A backup** has no site's log. Its barrier puts all confirmed loads in the ledger first, and it holds their files as now.
-- **After a restore** a site sees the new era, and that the ledger's published position is behind its own. It publishes what its log still has, if the table has the same columns, and otherwise turns that into debts.
-  Loads that were published after the backup and have left the log are forgotten, as today, and their files can be loaded again. Cuts of the old era are deleted.
-- **A node's drain** moves its seat through the steward. The proof that its files are elsewhere also asks the log which loads are alive.
-- **A site's drain** begins with a barrier that ends its grants, and then moves published loads as now. Its debts' summary stays in the head.
-- **A forced removal** cannot know the tail. It leaves the debt below, which is today's warning for a removed site.
+- **After a restore** a site sees the new era before any node uses its log. It keeps the unpublished loads that were judged against a version which the restored ledger has.
+  Any other might double a file that has come back, so it is forgotten like all else since the backup. It becomes a debt if the restore was from a member's own copy, or came before the load.
+- **A node's drain** moves its seat through the steward, and pauses the site once, so that every later commit sees the drain. The proof that its files are elsewhere also asks the log which loads are alive.
+- **A site's drain** begins with a barrier that ends its grants, and then moves published loads as now. Its removal asks its log for open commands and debts.
+- **A forced removal** gives the tail up with the site's other rows. The debts that it had published stay as warnings.
 - **A file's fate** is the log's to tell until its load is published or merged. A load that neither the log nor the ledger knows is kept (rule 6).
 
 ### Lost logs
 
-A member with an old or empty disk gives up its seat, as in the ledger, and the others replace it. If the site must start a new epoch from a copy that may lack writes, it first records an unknown debt for each grant.
-That covers the partitions from the last published batch on, and says since when loads may be missing. Jobs wait until the operator has had the shippers load those files again, and has run `braid forgo`.
-The splits of forgotten loads stay on disk for a week. Today such a site's lost rows are known by name, so this is the design's real price: at most a minute's loads, or an outage's, are known only by their time.
+A member with an old or empty disk gives up its seat, as in the ledger, and the others replace it. If most voters are lost for good, the site starts a new epoch from a copy that may lack writes.
+Before any node uses that, it records an unknown debt for each grant. That covers all partitions, since a load may add to an old one.
+Jobs wait until the operator has had the shippers load those files again, and has run `braid forgo`.
+Before, such a site's lost rows were known by name, so this is the design's real price: at most a minute's loads, or an outage's, are known only by their time.
 
 ## The migration
 
-Existing loads stay as they are, with no positions. At its first start in the new format, each site:
+Existing loads stay as they are, with no positions. At its first start in the new format, each site founds its log. Before any node may use it (`sitelog/epoch.go`):
 
-1. Founds its log, and records it in `log/SITE`.
-2. Copies its debts, open loads and interrupted loads from the ledger to the log, and then deletes them there by a write that guards each. A crash repeats both steps.
-3. Has each node apply the notices in its `outbox` to the log. The site gives no cut while a pointer names a node that has yet to do so.
+1. Its debts and interrupted loads are copied from the ledger, and its open loads become debts, since an upgrade stops every node. They are then deleted there. A mark for each table keeps a crash from copying twice.
+2. The notices in its nodes' `outbox` folders are applied. Fewer nodes may be silent than a notice had copies, and those apply theirs when they return (`node/outbox.go`).
 
-Open jobs with a provisional pin go back to the gate. Old small loads are folded in the background by the same code, each as its own unit. Only the reader of notices' files stays, under `node/label.go`.
+Open jobs with a provisional pin go back to the gate. Old small loads are folded in the background by the same code, each as its own unit.
 
 ## What is deleted
 

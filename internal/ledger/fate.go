@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 	"braid/internal/ledger/tabledb"
 )
@@ -26,7 +27,7 @@ const (
 )
 
 // RevisionJump is added by a restore. It keeps revisions rising, and with them the order of jobs, however much was written after the backup.
-const RevisionJump = 1 << 32
+const RevisionJump = core.RevisionJump
 
 // A Fate says which of an owner's files may be deleted.
 type Fate struct {

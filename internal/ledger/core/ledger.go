@@ -28,7 +28,9 @@ var (
 )
 
 const (
-	cachedBlobs = 1024
+	// RevisionJump is added to the revision by a restore.
+	RevisionJump = 1 << 32
+	cachedBlobs  = 1024
 )
 
 // Voters finds a voter to talk to.

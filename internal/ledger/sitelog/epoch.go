@@ -69,7 +69,7 @@ func (p Preparation) Run(ctx context.Context) error {
 		return err
 	}
 	if _, err := tabledb.InParallel(ctx, tables, func(ctx context.Context, l tabledb.Legacy) (struct{}, error) {
-		return struct{}{}, p.prepareTable(ctx, l, whole)
+		return struct{}{}, p.prepareTable(ctx, l)
 	}); err != nil {
 		return err
 	}
@@ -103,9 +103,13 @@ func (p Preparation) tables(ctx context.Context) ([]tabledb.Legacy, error) {
 	return all, nil
 }
 
-func (p Preparation) prepareTable(ctx context.Context, l tabledb.Legacy, whole passage) error {
+func (p Preparation) prepareTable(ctx context.Context, l tabledb.Legacy) error {
 	g := l.Table.Grants.Of(p.Log.Site())
 	err := p.Log.Change(ctx, l.Table.Id, func(t *tabledb.LogTxn) error {
+		whole, errWhole := p.Epoch.since(t.Txn.Txn, preparedKey)
+		if t.Discard(); errWhole != nil || whole == (passage{}) { // another node has finished, and the log is in use
+			return errWhole
+		}
 		own, errOwn := p.Epoch.since(t.Txn.Txn, preparedKey+"/"+l.Table.Id)
 		tail, errTail := t.Tail()
 		if err := errors.Join(errOwn, errTail); err != nil || own == (passage{}) {

@@ -1,0 +1,34 @@
+# The site's log
+
+[Each site owns its ingest](site-ingest.md), and so needs a replicated record that it can write while it is cut off. That is package `voter`, run a second time in each node.
+The design's open risk was whether it could run twice. It took one field, `Config.group`, and a dozen branches on it. Seats, marks, positions, scrubs and the steward are shared.
+
+Three things are new, since no operator founds or restores a site's log.
+
+## Two nodes
+
+| Option | Why, or why not |
+|---|---|
+| A voter and a learner, with a flag in the ledger that the learner is in step. This was the first design | Every write, and every read that a cut or the publisher acts on, would have to wait for the learner outside Raft. Watches would still show what only the voter has |
+| **Two voters, and the survivor begins a new era** | Raft itself puts each write on both. The survivor commits its whole log, rebuilds it as a cluster of one, and claims the era in the ledger. The old era cannot commit without it, so a wrong guess that the other is dead costs only time |
+
+Revisions go on unchanged, so no other code can tell. The survivor must be sure that the voters were just those two. So it refuses if the doubtful end of its log changes the voters,
+or if it lacks the revision that the leader recorded with them: etcd commits by the old voters until it has applied a change.
+
+The same step lets three nodes lose two in turn, since the steward removes a dead voter even when no node can take its seat.
+
+## Most voters down
+
+The first design began a new epoch after a minute. That would give up confirmed loads which the silent disks still have, and its debt holds jobs just as waiting does, but then needs an operator.
+So the site waits, until enough voters have answered with an empty, old or corrupt disk, or have been removed. The price is that it cannot load meanwhile.
+
+## Epochs
+
+A new epoch raises the revision to its number times 2^36. So a position is one number, positions compare across epochs, and nobody reads the epoch apart from the revision.
+A client is bound to one epoch, and gets it only after `sitelog.Preparation` has run. That one gate serves the lost log's debts, the migration and restores of the ledger.
+
+## What went wrong
+
+- A node took 7.4 s to join after a new era, and a site had one copy for that long. A new member counts as ready once it has applied a write of its own. It got that write inside the snapshot, and etcd repeats it only after its timeout.
+  A read through the leader now counts too. `TestThreeNodesCanLoseTwoInTurn`, which has two such joins, went from 29 s to 14 s.
+- A new epoch first took only the old copy's database, which lacks the last tenth of a second. It now replays that copy's log too.
