@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -43,16 +44,16 @@ type outbox struct {
 	dir  string
 }
 
-func serveOutbox(m *mesh.Mesh, dir string) outbox {
-	o := outbox{m, dir}
-	mesh.Serve(m, outboxMethod, func(ctx context.Context, _ *struct{}) (*[]tabledb.Notice, error) {
-		if mesh.Caller(ctx).Site() != m.Self().Site() {
+func (c Config) outbox(m *mesh.Mesh) outbox { return outbox{m, filepath.Join(c.Data, "outbox")} }
+
+func (o outbox) serve() {
+	mesh.Serve(o.mesh, outboxMethod, func(ctx context.Context, _ *struct{}) (*[]tabledb.Notice, error) {
+		if mesh.Caller(ctx).Site() != o.mesh.Self().Site() {
 			return nil, errors.New("loaders' notices stay at their site")
 		}
 		notices, err := o.read()
 		return &notices, err
 	})
-	return o
 }
 
 func (o outbox) read() (notices []tabledb.Notice, _ error) {

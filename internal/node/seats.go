@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
@@ -24,7 +26,14 @@ func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *vot
 	}
 	book := seat.Ledger()
 	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
-	siteLog, err := voter.StartSiteLog(m, voter.SiteLogConfig{Dir: c.SiteLogDir(), MemoDir: filepath.Join(c.Identity, siteLogMemo), Ledger: book})
+	kept := c.outbox(m)
+	kept.serve()
+	siteLog, err := voter.StartSiteLog(m, voter.SiteLogConfig{
+		Dir: c.SiteLogDir(), MemoDir: filepath.Join(c.Identity, siteLogMemo), Ledger: book,
+		Prepare: func(ctx context.Context, store kv.Store, epoch sitelog.Epoch) error {
+			return sitelog.Preparation{Log: sitelog.New(store, &book.TableDB), Epoch: epoch, KeptNotices: kept.gather}.Run(ctx)
+		},
+	})
 	if err != nil {
 		seat.Close()
 		return nil, nil, fmt.Errorf("start the site's log: %w", err)

@@ -86,19 +86,14 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"quorum warning: the ledger would stop without site c,":       func(p *Picture, _ *Site) { p.Seats[1].Node = "c/1" },
 		"quorum warning: the ledger has only one member":              func(p *Picture, b *Site) { p.Seats, b.Leaving = p.Seats[:1], true },
 		"quorum failure: a/0 cannot read":                             func(p *Picture, _ *Site) { p.Unread = "timeout" },
-		"quorum warning: site b has no log yet":                       func(_ *Picture, b *Site) { b.Checkup.Log = nil },
-		"quorum failure: the log of site b has no quorum":             func(_ *Picture, b *Site) { b.Checkup.Log[0].Phase = voter.Silent },
-		"quorum warning: the log of site b is short of members: b/1 is catching up": func(_ *Picture, b *Site) {
-			b.Checkup.Log = append(b.Checkup.Log, voter.Standing{Member: voter.Member{Node: "b/1", Learner: true}, Phase: voter.Learning})
-		},
-		"ledger warning: the ledger is nearly full": func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
-		"ledger failure: the ledger is full":        func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
-		"copies warning: 1 output is short":         func(p *Picture, _ *Site) { p.Thin.Outputs, p.Thin.Single = 1, 2 },
-		"copies warning: b is still counting":       func(_ *Picture, b *Site) { b.Checkup.Auditing = true },
-		"copies warning: too few nodes have 3":      func(_ *Picture, b *Site) { b.Short = 3 },
-		"copies warning: b lacks 1 part":            func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },
-		"copies failure: no live node has 4 splits": func(_ *Picture, b *Site) { b.Checkup.Lost = map[string]int{"t": 4} },
-		"disks failure: the disk is full at b/1":    func(_ *Picture, b *Site) { b.Full = []piece.Node{"b/1"} },
+		"ledger warning: the ledger is nearly full":                   func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
+		"ledger failure: the ledger is full":                          func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
+		"copies warning: 1 output is short":                           func(p *Picture, _ *Site) { p.Thin.Outputs, p.Thin.Single = 1, 2 },
+		"copies warning: b is still counting":                         func(_ *Picture, b *Site) { b.Checkup.Auditing = true },
+		"copies warning: too few nodes have 3":                        func(_ *Picture, b *Site) { b.Short = 3 },
+		"copies warning: b lacks 1 part":                              func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },
+		"copies failure: no live node has 4 splits":                   func(_ *Picture, b *Site) { b.Checkup.Lost = map[string]int{"t": 4} },
+		"disks failure: the disk is full at b/1":                      func(_ *Picture, b *Site) { b.Full = []piece.Node{"b/1"} },
 		"disks warning: under 5%": func(_ *Picture, b *Site) {
 			b.Checkup.add("b/1", Vitals{Node: "b/1", Free: 4, Size: 100, Expires: b.Checkup.Expires})
 		},
@@ -219,5 +214,23 @@ func TestTheDoctorNamesRowsAtARemovedSite(t *testing.T) {
 		return f.Level == Failure && strings.Contains(f.Text, "scans") && strings.Contains(f.Advice, "braid remove d --force")
 	}) {
 		t.Errorf("it finds only %v", p.Findings())
+	}
+}
+
+func TestTheDoctorTellsOfASitesLog(t *testing.T) {
+	member := func(node piece.Node, phase voter.Phase, learner bool) voter.Standing {
+		return voter.Standing{Member: voter.Member{Node: node, Learner: learner}, Phase: phase}
+	}
+	for want, log := range map[string][]voter.Standing{
+		"warning: site b has no log yet":                                  nil,
+		"failure: the log of site b has no quorum":                        {member("b/0", voter.Serving, false), member("b/1", voter.Silent, false)},
+		"warning: the log of site b is short of members: b/1 is catching": {member("b/0", voter.Serving, false), member("b/1", voter.Learning, true)},
+	} {
+		p := sound()
+		p.Sites[1].Checkup.Log = log
+		wrong := slices.DeleteFunc(p.Findings(), func(f Finding) bool { return f.Level == OK })
+		if len(wrong) != 1 || !strings.HasPrefix(string(wrong[0].Level)+": "+wrong[0].Text, want) || wrong[0].Advice == "" {
+			t.Errorf("want just %q, got %v", want, wrong)
+		}
 	}
 }
