@@ -54,7 +54,7 @@ A *position* is the log's revision, whose high bits are its epoch. All keys belo
 | In the global ledger | Holds |
 |---|---|
 | `log/SITE` | The era, the epoch and the members |
-| `grant/TABLE/SITE` | That the site may confirm loads of this table with these columns; the position that it has published; and who has paused it. The site's first load writes it, and the site gives it back after a week without loads |
+| `intake/TABLE/SITE` | That the site may confirm loads of this table with these columns; the position that it has published; and who has paused it. The site's first load writes it, and the site gives it back after a week without loads |
 | `load/TABLE/ID` | A batch or a fold: today's `Load`, with `Positions` and `Units`. A large load is published by itself, unmerged |
 | The head's `FailedLoads` | The site's summary of its debts, as now. It serves status, alerts and the first look of the gate. The debts themselves leave the ledger |
 

@@ -15,8 +15,8 @@ import (
 	"braid/internal/ledger/kv"
 )
 
-// GrantPrefix is followed by a table's id and a site.
-const GrantPrefix = "grant/"
+// GrantPrefix is followed by a table's id and a site. The prefix grant/ is for what users may read.
+const GrantPrefix = "intake/"
 
 // A GrantState says whether a site may have loads that the ledger lacks.
 type GrantState int
