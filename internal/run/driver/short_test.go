@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -12,34 +11,25 @@ import (
 	"braid/internal/ledger/tabledb"
 )
 
-// publishUnheard publishes for a job whose sites are never heard, though some may have answered.
-func (n night) publishUnheard(j ledger.Job, tables []tabledb.Table, answered ...piece.Site) (writes int, err error) {
-	q := newInquiry(n.Mesh, j, tables)
-	q.answered = answered
-	ctx, cancel := context.WithTimeout(n.Context(), 100*time.Millisecond)
-	defer cancel()
-	manifest := piece.Manifest{Shares: 1, Parts: []piece.Part{{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Sites: []piece.Site{"a"}, Cover: 1}}}
-	err = q.whenFinal(ctx, func(undelayed []string) error {
-		writes++
-		_, err := n.Ledger.Publish(n.Context(), j.Attempt, j.Epoch, manifest, nil, undelayed...)
-		return err
-	})
-	return writes, err
-}
-
-func TestThePublishingWriteItselfLooksForDelayedNotices(t *testing.T) {
+func TestAJobPublishesOnlyOnceItsSitesHaveAnsweredAndRecordsTheirCutsInThatWrite(t *testing.T) {
 	n := newNight(t)
+	n.bring("p=1", 10, plain)
 	j, tables := n.run("FROM t, u")
-	if writes, err := n.publishUnheard(j, tables); writes != 0 || !errors.Is(err, errUnanswered) {
-		t.Fatalf("without the site's answer there were %d writes: %v", writes, err)
+	q := newInquiry(n.Mesh, j, tables)
+	publish := func(patience time.Duration) ledger.Job {
+		a := &attempt{term: n.term, record: j, inquiry: q}
+		a.ctx, a.cancel = context.WithTimeout(t.Context(), patience)
+		defer a.cancel()
+		part := piece.Part{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Sites: []piece.Site{"a"}, Cover: 1}
+		a.publish(piece.Manifest{Shares: 1, Parts: []piece.Part{part}}, job.Status{}, job.Status{}, func() {})
+		return sure(n.Ledger.Job(t.Context(), j.ID))
 	}
-	n.tellLate(n.Ledger.NewRun(t.Context(), "t"), tabledb.Loaded)
-	if _, err := n.publishUnheard(j, tables, "a"); !errors.Is(err, errUnanswered) || sure(n.Ledger.Job(t.Context(), j.ID)).State.Ended() {
-		t.Fatalf("a job was published after a delayed notice: %v", err)
+	if now := publish(100 * time.Millisecond); now.State.Ended() {
+		t.Fatalf("without the site's answer the job is %s", now.State)
 	}
-	j, tables = n.run("FROM u, t")
-	if writes, err := n.publishUnheard(j, tables, "a"); writes != 1 || err != nil {
-		t.Errorf("a job that came after the notice made %d writes: %v", writes, err)
+	q.hear("a", *n.askSite("a", j), true)
+	if now := publish(time.Minute); now.Reported().State != ledger.Finished || now.CutAt("t", "a") == 0 || now.CutAt("u", "a") != 0 {
+		t.Errorf("the job is %s, with the cuts %v", now.State, now.Cuts)
 	}
 }
 
