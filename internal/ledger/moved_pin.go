@@ -83,6 +83,11 @@ func (l *Ledger) inputOf(ctx context.Context, j Job, pin tabledb.Pin) (tabledb.T
 		movedBy := j.MovedBy[pin.Table]
 		table := h.At(pin.Version)
 		table.Cutoff, table.CutName, table.Grants = pin.Cutoff, pin.CutName, j.tailsIn(pin)
+		for _, g := range h.Grants { // a site that has begun to load since has no share, but the job waits for its answer
+			if _, pinned := pin.Published[g.Site]; !pinned && (g.Opening || g.State != tabledb.GrantEnded) {
+				table.Grants = append(table.Grants, tabledb.Grant{Site: g.Site, State: tabledb.GrantEnded, Opening: true})
+			}
+		}
 		if need := max(pin.Version, movedBy); err == nil && h.Version < need {
 			err = fmt.Errorf("version %d of table %s: %w", need, pin.Table, core.ErrNotFound)
 		}

@@ -12,6 +12,6 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 | `TestAFailureOnAProvisionalPinCountsOnlyOnceThatIsFinal` | `TestAFailureGivesWayToASiteThatHasTheJobPinnedAgain` | **This promise is narrower.** A failure waits 5 s for the sites, and no longer for a dark one. That site's rows are not mapped before it answers, so its correction of its own bad row cannot come too late |
 | `TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin` | `TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt` | It also has a load that was repeated. **The job must have waited for 2 s,** since the check now costs a round trip |
 | `TestAJobThatHasDroppedItsPinAsksItsSitesAgain`, `TestAJobStopsAskingAgainIfItsPinsAreAlwaysDropped`, `TestAJobThatHasDroppedItsPinPassesOver…` | `TestASiteThatNeverStopsReplacingStartsAJobAgainOnlyOnce` | The bound is one restart, where it was 16. The rows are exact, and `braid retry` forgets the bound |
-| `TestADarkSiteThatLoadsATableIsAwaited…`, "its first load is open" | "its first load has failed" | **The ledger no longer has open loads.** A site that goes dark during its very first load of a table is awaited only if it has said so to the job, or is declared |
+| `TestADarkSiteThatLoadsATableIsAwaited…` | The same | An open first load now shows in the grant's record, and it has one more case |
 | `TestWhatBecomesOfAnAwaitedLoad`, `TestAJobThatAwaitsAnAnnouncement…`, `TestALateSiteMayLoadTheRestButNotForEver` | The same | The same cases and expectations, on what the site's log shows |
 | `TestThePublishingWriteItselfLooksForDelayedNotices` | `TestAJobPublishesOnlyOnceItsSitesHaveAnswered…` | An answer is now final by itself, so the write has nothing to look for. It still must not come before the answers |

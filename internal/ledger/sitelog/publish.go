@@ -61,11 +61,12 @@ func (s Standing) KeepsDropped() bool {
 	return s.Table.DroppedAt > judged || len(s.Table.Latest().RemovedSince(judged)) > 0 || s.Table.Retention.Advanced > judged
 }
 
-// HasNews reports whether the ledger lacks a seal, a watermark or a change of the site's debts, or waits for the site to pause.
+// HasNews reports whether the ledger lacks a seal, a watermark, a change of the site's debts or the start of its first load, or waits for the site to pause.
 func (s Standing) HasNews() bool {
 	isNew := func(e tabledb.Event) bool { return e.At > s.Grant.Published }
+	opens := s.Table.Name != "" && s.Grant.State == tabledb.GrantEnded && len(s.Tail.Open) > 0
 	return s.Grant.State == tabledb.GrantAsked || slices.ContainsFunc(s.Tail.Events, isNew) ||
-		s.Tail.Changed > s.Grant.Published && !tabledb.ShowsOwed(s.Table, s.Grant.Site, s.Tail.Owed)
+		s.Tail.Changed > s.Grant.Published && (!tabledb.ShowsOwed(s.Table, s.Grant.Site, s.Tail.Owed) || opens != s.Grant.Opening && s.Tail.Gate.Load == "")
 }
 
 // Flush returns once the ledger has all that the log had of a table at the call.

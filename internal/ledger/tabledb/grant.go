@@ -43,6 +43,8 @@ type Grant struct {
 	// Claim is the position of the site's last claim that has been decided, and Entered says that its load is in the ledger (see Publications.Enter).
 	Claim   piece.Position `cbor:"5,keyasint,omitempty"`
 	Entered bool           `cbor:"6,keyasint,omitempty"`
+	// Opening says that the site has no grant, and has begun a load. Jobs then wait for it even while it is dark.
+	Opening bool `cbor:"20,keyasint,omitempty"`
 	// Written is the revision of the record, and so a version of the table.
 	Written int64 `cbor:"-" json:"-"`
 }

@@ -63,6 +63,11 @@ func OutlineOf(t Table) *Outline {
 		t.Loads = typicalLoads(t)
 	}
 	t.Version, t.ReadAt, t.Loading, t.Replaced, t.index, t.sums, t.outlined = 0, 0, nil, nil, nil, nil, nil
+	granted := t.Grants.Sites() // the rest of a grant changes with each batch
+	t.Grants = nil
+	for _, site := range granted {
+		t.Grants = append(t.Grants, Grant{Site: site})
+	}
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if last.outline == nil || !reflect.DeepEqual(last.table, t) || !reflect.DeepEqual(last.outline.PartlyBack, back) || !reflect.DeepEqual(last.outline.Watermarks, marks) {

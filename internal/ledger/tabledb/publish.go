@@ -61,6 +61,7 @@ func (ps Publications) Publish(ctx context.Context, p Publication) (g Grant, err
 		if g.Published = max(g.Published, p.UpTo); answers {
 			g.State = GrantPaused
 		}
+		g.Opening = g.State == GrantEnded && len(p.Tail.Open) > 0
 		g.put(t.Txn, h.Id)
 		t.Applied = func(revision int64) { g.Written = revision }
 		return nil
@@ -156,7 +157,7 @@ func (ps Publications) Enter(ctx context.Context, s Staged, claim piece.Position
 			return err
 		}
 		if g.Claim, g.Entered = claim, true; g.State == GrantEnded && standing == mesh.Serving {
-			g.State = GrantOpen
+			g.State, g.Opening = GrantOpen, false
 		}
 		g.put(t.Txn, h.Id)
 		t.Applied = func(revision int64) {

@@ -71,11 +71,16 @@ func OnlyGrewSince(t Table, version int64) bool {
 	return len(t.Shapes) > 0 && t.Shapes[len(t.Shapes)-1].Since <= version && len(RemovedAfter(t, version)) == 0
 }
 
-// HasUnloggedChange reports whether a site has changed its rows since a version in a way that no tail shows: by its first load, a
-// replacement, a revert, a heal, or a load with other columns.
-func HasUnloggedChange(t Table, site piece.Site, version int64) bool {
-	return slices.ContainsFunc(recentLoads(t, version), func(l Load) bool {
-		isNew := l.Since > version && (l.Healed || l.Positions == Positions{} && l.FirstVersion() > version)
-		return l.Site == site && !l.IsAttached() && (isNew || slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Since > version }))
+// HasUnloggedChange reports whether a site has changed its rows since a pin in a way that its log does not show: by its first load, a
+// replacement, a revert, a heal, or a load with other columns. The log must have kept all that the pin lacks.
+func HasUnloggedChange(t Table, site piece.Site, pin Pin, tail Tail) bool {
+	isUnlogged := func(l Load) bool {
+		last := l.Positions.Last
+		from := tail.After(last - 1)
+		return last == 0 || pin.Published[site] < last && last <= tail.Position && (len(from) == 0 || from[0].Positions.Last != last)
+	}
+	return slices.ContainsFunc(recentLoads(t, pin.Version), func(l Load) bool {
+		isNew := l.Since > pin.Version && (l.Healed || l.FirstVersion() > pin.Version && l.Origin() == site && isUnlogged(l))
+		return l.Site == site && !l.IsAttached() && (isNew || slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Since > pin.Version }))
 	})
 }

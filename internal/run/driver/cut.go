@@ -318,7 +318,7 @@ func (c *cutting) findEnd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fitting, overtaken := loads, tabledb.HasUnloggedChange(latest, c.site, c.pin.Version)
+	fitting, overtaken := loads, tabledb.HasUnloggedChange(latest, c.site, c.pin, c.tail)
 	if i := slices.IndexFunc(loads, func(l tabledb.Load) bool { return l.Judged > c.pin.Version }); i >= 0 && (overtaken || !tabledb.OnlyGrewSince(latest, c.pin.Version)) {
 		fitting = loads[:i] // or the job might read both a dropped file and its second load
 	}

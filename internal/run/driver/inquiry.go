@@ -92,11 +92,11 @@ func concernOf(site piece.Site, standing mesh.Standing, table tabledb.Table, j l
 	return stranger
 }
 
-// hasLoaded also finds a failed load, and rows that lie at an heir, or have been dropped or have expired.
+// hasLoaded also finds a first load that is open or has failed, and rows that lie at an heir, or have been dropped or have expired.
 func hasLoaded(site piece.Site, table tabledb.Table) bool {
 	isOwn := func(l tabledb.Load) bool { return l.Origin() == site }
 	return table.LastDropped[site] != "" || table.Retention.Began[site] != "" || slices.Contains(table.Losers, site) ||
-		slices.ContainsFunc(table.Loads, isOwn) || len(table.Failures(site)) > 0
+		slices.ContainsFunc(table.Loads, isOwn) || table.Grants.Of(site).Opening || len(table.Failures(site)) > 0
 }
 
 // newInquiry leaves out the sites that have been removed or left out, and those whose answers the job's record has.

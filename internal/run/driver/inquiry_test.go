@@ -68,6 +68,24 @@ func TestAJobWaitsForASiteThatHasNeverHadItsTableOnceThatSaysItIsLoading(t *test
 	}
 }
 
+func TestTheLedgerShowsASitesFirstLoadForAsLongAsThatIsOpen(t *testing.T) {
+	n := newNight(t, "b/0")
+	concern := func(sql string) concern {
+		n.flush("b", "t")
+		j, _ := n.run(sql)
+		return newInquiry(n.Mesh, j, sure(n.Ledger.Input(t.Context(), j))).unheard["b"]
+	}
+	begun := n.begin("b", "t", "p=1", 10, plain)
+	if got := concern("FROM t, u"); got != debtor {
+		t.Errorf("during its first load, the site is of concern %v", got)
+	}
+	sure(0, n.books["b"].Log.AbandonLoad(t.Context(), begun.ID))
+	sure(0, n.books["b"].Log.Forgo(t.Context(), "t", tabledb.Waiver{}))
+	if got := concern("FROM u, t"); got != stranger {
+		t.Errorf("after it has given that up, the site is of concern %v", got)
+	}
+}
+
 func TestASiteThatAnswersAfterAJobRunsStartsItAgainWithWhatItHadPinned(t *testing.T) {
 	n := newNight(t, "b/0")
 	n.answer("b/0")
@@ -221,6 +239,7 @@ func TestADarkSiteThatLoadsATableIsAwaitedThoughItHoldsNoneOfItsRows(t *testing.
 	for name, table := range map[string]tabledb.Table{
 		"it is declared, and has sealed an empty partition": {Declaration: tabledb.Declaration{Sites: []piece.Site{"b"}}, Seals: []tabledb.Seal{{Site: "b"}}},
 		"its rows lie at an heir":                           {Loads: []tabledb.Load{{Site: "a", Loader: "b/0"}}},
+		"its first load is open":                            {Grants: tabledb.Grants{{Site: "b", State: tabledb.GrantEnded, Opening: true}}},
 		"its first load has failed":                         {FailedLoads: []tabledb.FailedLoad{{Site: "b", Partitions: []string{""}}}},
 		"its rows were dropped":                             {Losers: []piece.Site{"b"}},
 		"its rows have expired":                             {LastDropped: map[piece.Site]string{"b": "day=2027-01-04"}},

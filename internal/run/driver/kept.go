@@ -53,7 +53,7 @@ func (g *gate) keeping(ctx context.Context, latest []tabledb.Table) ([]tabledb.T
 // lostSince is Table.Lost, which also counts the rows that the earlier pin may have had only in a tail.
 func lostSince(pinned, latest tabledb.Table) map[string][]string {
 	lost := latest.Lost(pinned)
-	if len(pinned.Grants) > 0 {
+	if len(pinned.Grants.Sites()) > 0 {
 		removed, all := tabledb.RemovedAfter(latest, pinned.Version).Partitions()
 		if all {
 			removed = []string{""}

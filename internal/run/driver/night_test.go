@@ -95,9 +95,17 @@ func (n night) publishing(change func()) {
 	for _, book := range n.books {
 		running.Go(func() { publish.Config{Ledger: book}.Run(ctx) })
 	}
-	defer running.Wait()
-	defer stop()
 	change()
+	stop()
+	running.Wait()
+	for _, book := range n.books { // so that each gate opens again
+		changed, _, err := book.Log.Changes(n.Context())
+		for id := range sure(changed, err) {
+			if s := sure(book.Log.Publishing.Read(n.Context(), id)); !s.IsInStep() {
+				sure(0, book.Log.Publishing.Follow(n.Context(), s))
+			}
+		}
+	}
 }
 
 func (n night) drop(table, partition string) {

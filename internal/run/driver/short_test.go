@@ -16,6 +16,7 @@ func TestAJobPublishesOnlyOnceItsSitesHaveAnsweredAndRecordsTheirCutsInThatWrite
 	n.bring("p=1", 10, plain)
 	j, tables := n.run("FROM t, u")
 	q := newInquiry(n.Mesh, j, tables)
+	n.atlas = job.NewAtlas()
 	publish := func(patience time.Duration) ledger.Job {
 		a := &attempt{term: n.term, record: j, inquiry: q}
 		a.ctx, a.cancel = context.WithTimeout(t.Context(), patience)
