@@ -15,6 +15,7 @@ from pathlib import Path
 import deletes
 import disks
 import regions
+import streams
 import writes
 from answers import BAD, CHANGING, DATED, HEAVY, NAMINGS, STATEMENTS, STEADY, TABLE_READS, WINDOWS, Oracle
 from history import (
@@ -920,6 +921,7 @@ CHECKS = [
     removal_loses_no_copy, one_full_disk_stops_no_load, nothing_stands_still, tills_follow_their_steps,
     reports_are_true, nothing_outlives_the_lab, refused_loads_hold_jobs, no_clock_misdates_a_job,
     windows_are_current, direct_reads_are_whole, *writes.CHECKS, *deletes.CHECKS, *regions.CHECKS,
+    *streams.CHECKS,
 ]  # fmt: skip
 
 

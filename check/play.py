@@ -22,6 +22,7 @@ import nights
 import pair
 import residents
 import restarts
+import shippers
 import steward
 import tickets
 import writers
@@ -59,10 +60,13 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
             if "two-sites" in extras:
                 run.storm_of_two(faults, only)
                 steps = [run.solos, run.cut_power, run.heal, run.lose_one_of_two]
+            elif "alone" in extras:
+                run.storm_of_shippers(faults, only)
+                steps = [run.strike_shippers, run.heal, run.drop_shipped]
             else:
                 run.storm(faults, only, long_cut)
                 steps = [run.solos, run.cut_power, run.ask_first, run.read_slices, run.delete_alone]
-                steps += [run.darken_region, run.heal, run.correct_at_heirs]
+                steps += [run.strike_shippers, run.darken_region, run.heal, run.correct_at_heirs]
                 steps += [run.make_surplus, run.lose_site, run.drop_everything]
             for step in steps:
                 if not run.history().all("gave up"):
@@ -134,6 +138,8 @@ class Run:
         self.only_with("deletes", writers.define, tickets.CREATE)
         self.only_with("residency", residents.prepare, self.renew_patience)
         everyone += tickets.CREW * ("deletes" in self.world.extras) + residents.CREW * ("residency" in self.world.extras)
+        self.only_with("shippers", shippers.prepare, self.renew_patience)
+        everyone += shippers.CREW * ("shippers" in self.world.extras)
         with self.under_load(everyone) as pool:
             time.sleep(self.client.draw.uniform(1, 3))
             self.siege(*self.nemesis.siege())
@@ -158,6 +164,21 @@ class Run:
         modeller.prepare(Client(self.lab, self.shift, "modeller"))
         with self.under_load(pair.CREW + steward.crew(self.world) + self.prepare_writers()):
             self.nemesis.rounds(faults, only, lambda: False)
+
+    def storm_of_shippers(self, faults, only):
+        self.set_policy()
+        self.only_with("shippers", shippers.prepare, self.renew_patience)
+        with self.under_load(shippers.CREW):
+            self.nemesis.rounds(faults, only, lambda: False)
+
+    def strike_shippers(self):
+        self.only_with("dark-loads", await_all_nodes)
+        self.only_with("dark-loads", shippers.load_in_the_dark, self.nemesis)
+        self.only_with("shippers", shippers.cut_power, self.nemesis, self.renew_patience)
+
+    def drop_shipped(self):
+        self.only_with("shippers", shippers.drop)
+        self.await_disks("all dropped", self.world.nodes(), disks.leftovers, under="**")
 
     def prepare_writers(self):
         self.only_with("writers", writers.define, writers.CREATE)
@@ -329,6 +350,7 @@ class Run:
         self.only_with("writers", writers.audit)
         self.only_with("deletes", tickets.audit)
         self.only_with("residency", residents.audit)
+        self.only_with("shippers", shippers.audit)
         self.await_disks("healed", self.world.nodes(), disks.short_of_copies)
         if "two-sites" not in self.world.extras:
             self.await_voters()
@@ -414,6 +436,7 @@ class Run:
         self.only_with("writers", writers.define, f"DROP TABLE {writers.TABLE}")
         self.only_with("deletes", writers.define, f"DROP TABLE {tickets.TABLE}")
         self.only_with("residency", writers.define, "DROP TABLE cards")
+        self.only_with("shippers", shippers.drop)
         self.renew_patience()
         modeller.drop_all(Client(self.lab, self.shift, "last"))
         if "folders" in self.world.extras:

@@ -20,6 +20,8 @@ REQUIRED = {
         "Postgres writes that were resent",
         "reads of tickets with no job",
     ],
+    "shippers": ["jobs that read a copy by key", "jobs that waited for a watermark", "reads of a table that MERGE keeps"],
+    "dark-loads": ["loads confirmed at a dark site"],
     "residency": [
         "restricted reads served in the region",
         "restricted reads refused outside the region",

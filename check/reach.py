@@ -6,6 +6,7 @@ from datetime import datetime
 import deletes
 import proofs
 import regions
+import streams
 import writes
 from answers import BAD, DATED, PROGRAMS, STATEMENTS, TABLE_READS, WINDOWS
 from history import OVERTAKEN, in_window
@@ -114,6 +115,7 @@ def reached(history):
     yield from writes.reached(history)
     yield from deletes.reached(history)
     yield from regions.reached(history)
+    yield from streams.reached(history)
     yield from proofs.direct_reads(history)
 
 

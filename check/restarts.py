@@ -24,6 +24,19 @@ def tear(path, draw):
         path.unlink()
 
 
+def strike(client, nemesis, fault):
+    """Kills the fault's nodes, and returns how many of their unsynced files it has torn."""
+    lab, draw, began = client.lab, client.draw, client.lab.now()
+    nemesis.inject(fault)
+    torn, share = 0, draw.choice([0.2, 0.5])
+    for node in fault.nodes:
+        if lab.now() < began + OUTAGE - 1 and not lab.pids([node]):  # Only a node that is still down may be touched.
+            for path in (path for path in unsynced(lab, node) if draw.random() < share):
+                tear(path, draw)
+                torn += 1
+    return torn
+
+
 def cut_power(client, nemesis, renew_patience):
     lab, draw = client.lab, client.draw
     for query, kind in zip(draw.sample(BULK, len(BULK)), ["kill all", "kill all", "kill site"]):
@@ -35,14 +48,6 @@ def cut_power(client, nemesis, renew_patience):
             time.sleep(0.1 * (not any(folder.exists() for folder in notes)))
         time.sleep(draw.uniform(0.5, 3))
         fault, began = nemesis.make(kind, OUTAGE, draw.choice(lab.world.holders)), lab.now()
-        nemesis.inject(fault)
-        torn, share = 0, draw.choice([0.2, 0.5])
-        for node in fault.nodes:
-            if lab.now() < began + OUTAGE - 1 and not lab.pids(
-                [node]
-            ):  # Only a node that is still down may be touched.
-                for path in (path for path in unsynced(lab, node) if draw.random() < share):
-                    tear(path, draw)
-                    torn += 1
+        torn = strike(client, nemesis, fault)
         lab.record("power cut", began, job=job["id"], had_files=any(folder.exists() for folder in notes), torn=torn)
         client.collect(job)

@@ -28,7 +28,7 @@ GROUPS = {
     "nothing": [],
 }
 EXTRAS = list(dict.fromkeys(extra for group in GROUPS.values() for extra in group))
-EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch"]
+EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone"]
 
 
 def extras(text):
@@ -37,6 +37,8 @@ def extras(text):
         raise argparse.ArgumentTypeError(f"{', '.join(unknown)}: choose from {', '.join([*GROUPS, *EXTRAS])}")
     if "two-sites" in chosen and chosen & {"slices", "small-jobs", "deletes", "residency"}:
         raise argparse.ArgumentTypeError("of the features, a run with two sites has only writers")
+    if chosen & {"dark-loads", "alone"} and "shippers" not in chosen:
+        raise argparse.ArgumentTypeError("dark-loads and alone go with shippers")
     return chosen
 
 

@@ -148,6 +148,15 @@ class World:
             write_rows(folder / f"{lot}-{n}.parquet", "meters", range(lot * 1_000_000 + n, lot * 1_000_000 + rows, 2))
         return folder
 
+    def write_pings(self, day, lot):
+        """Makes a lot of `pings`. A day's lots name about half of the meters, so a MERGE updates, inserts and deletes."""
+        folder, columns = self.folder / "lots" / "pings" / str(lot) / f"day={day}", COLUMNS["meters"].replace("300000", "30000")
+        folder.mkdir(parents=True)
+        rows = f"SELECT {columns}, TIMESTAMP '{day}' + to_seconds(id % 86400) AS seen_at FROM range({lot * 1_000_000}, {lot * 1_000_000 + 1_000}) ids(id)"
+        with duckdb.connect(config={"threads": 1}) as db:
+            db.execute(f"COPY ({rows}) TO '{folder}/{lot}.parquet'")
+        return folder
+
     def write_book(self, lot):
         """Makes a lot of `books`, with one file in each of two partitions."""
         folder = self.folder / "lots" / "books" / str(lot)
