@@ -7,11 +7,13 @@
   load DIR HOST WORK        on each machine: load those files
   watch DIR HOST WORK       on each machine: do its nodes' faults from --start, and print what it uses
   tally DIR HOST WORK       on each machine: print what its nodes' logs say of tasks, links and leads
+  digest DIR HOST WORK OUT  on each machine: keep the night's lines of those logs that where.py reads, compressed
 """
 import argparse
 import http.client
 import itertools
 import json
+import lzma
 import os
 import re
 import shutil
@@ -29,8 +31,11 @@ from pathlib import Path
 import yaml
 
 import make
+import node_logs
+import spread_methods
 
 SAMPLE_S, PROFILE_S = 2, 20
+DIGEST_FROM_S = 10  # before the night, so that running totals have a first value
 FAULTS = ("kill", "pause", "wipe")
 SERIES = re.compile(r"^(?:braid_(?=store|task)|process_(?=cpu|resident_memory|start))(\S+) (\S+)$", re.M)
 # One link changes at a time, so that a slow shaper can keep up.
@@ -85,9 +90,13 @@ def write(args):
     scenario.files = []
     scenario.write(args.dir)
     (args.dir / "recipe.json").write_text(json.dumps(recipe))
-    with open(args.dir / "nodes.txt", "w") as nodes:
-        subprocess.run(["braid", "lab", "spread", args.dir, args.machines, args.dir / "cluster", "--slot-memory", args.slot_memory],
-                       stdout=nodes, check=True)
+    spread_methods.write(args.dir, spread_methods.NIGHT_CUTS, {job: (spread_methods.of_night(job), query) for job, query, *_ in scenario.jobs})
+    write_cluster(args.dir, args.machines, args.slot_memory)
+
+
+def write_cluster(root, machines_file, slot_memory):
+    with open(root / "nodes.txt", "w") as nodes:
+        subprocess.run(["braid", "lab", "spread", root, machines_file, root / "cluster", "--slot-memory", slot_memory], stdout=nodes, check=True)
 
 
 def addresses(root):
@@ -118,6 +127,12 @@ class Node:
 
     def pid(self):
         return int((self.dir / "pid").read_text())
+
+    def entries(self, start):
+        """The whole lines of its log, each with its time since the start. A kill may cut one short, and the next then follows it."""
+        with open(self.dir / "log", errors="replace") as log:
+            for entry in (json.loads(line) for line in log if line.rfind('{"time"') == 0 and line.endswith("}\n")):
+                yield datetime.fromisoformat(entry["time"]).timestamp() - start, entry
 
     def suffer(self, fault, seconds):
         os.killpg(self.pid(), signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
@@ -207,7 +222,7 @@ def watch(args):
         later(at, node.profile, at)
     sites = machines(args.dir)
     by_address, before = {socket.gethostbyname(host): site for host, site in sites.items()}, None
-    for at in range(0, args.seconds, SAMPLE_S):
+    for at in range(-args.before, args.seconds, SAMPLE_S):
         time.sleep(max(0, args.start + at - time.time()))
         now, sent = acknowledged(), Counter()
         for ends, count in now.items() if before is not None else ():
@@ -219,28 +234,36 @@ def watch(args):
                           "disk": shutil.disk_usage(args.work).used, "nodes": {name: node.metrics() for name, node in nodes.items()}}), flush=True)
 
 
+def digest(args):
+    for node in own_nodes(args):
+        (args.out / node.name).parent.mkdir(parents=True, exist_ok=True)
+        with lzma.open(args.out / f"{node.name}.log.xz", "wt", preset=3) as kept:
+            for at, entry in node.entries(args.start):
+                if at > -DIGEST_FROM_S and (entry["msg"] in node_logs.TIMING or entry["level"] in ("WARN", "ERROR")):
+                    print(json.dumps(entry, separators=(",", ":")), file=kept)
+
+
 def tally(args):
     for node in own_nodes(args):
         cpu, names, links, warnings, led = Counter(), {}, [], Counter(), False
-        with open(node.dir / "log") as log:
-            for entry in (json.loads(line) for line in log if line.startswith('{"time"') and line.endswith("}\n")):
-                at, what = datetime.fromisoformat(entry["time"]).timestamp() - args.start, entry["msg"]
-                if what == "profile task":
-                    cpu[entry["owner"]] += entry["cpu_s"]
-                elif what.startswith("profile") and "name" in entry:
-                    names[entry["owner"]] = entry["name"]
-                elif what == "link" and at > 0:
-                    links.append([round(at, 2), entry["to"], entry["queued"], entry["delivered"]])
-                elif entry["level"] in ("WARN", "ERROR") and at > 0:
-                    warnings[what] += 1
-                led |= what == "taking the lead"
+        for at, entry in node.entries(args.start):
+            what = entry["msg"]
+            if what == "profile task" and at > 0:
+                cpu[entry["owner"]] += entry["cpu_s"]
+            elif what.startswith("profile") and "name" in entry:
+                names[entry["owner"]] = entry["name"]
+            elif what == "link" and at > 0:
+                links.append([round(at, 2), entry["to"], entry["queued"], entry["delivered"]])
+            elif entry["level"] in ("WARN", "ERROR") and at > 0:
+                warnings[what] += 1
+            led |= what == "taking the lead"
         print(json.dumps({"node": node.name, "cpu": cpu, "names": names, "flows": links, "warnings": warnings, "led": led}))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     verbs = parser.add_subparsers(required=True)
-    own = {verb: verbs.add_parser(verb.__name__) for verb in (write, generate, start, load, watch, tally)}
+    own = {verb: verbs.add_parser(verb.__name__) for verb in (write, generate, start, load, watch, tally, digest)}
     for verb, words in own.items():
         words.set_defaults(verb=verb)
         words.add_argument("dir", type=Path)
@@ -251,8 +274,10 @@ if __name__ == "__main__":
         own[write].add_argument(flag, type=type(default), default=default)
     own[write].add_argument("--nodes", type=int, default=0, help="in all, shared among the sites as the data is; the default is one a machine")
     own[write].add_argument("--steady", type=float, metavar="STRETCH", help="constant links, and the night's own jobs and four faults this many times later")
-    for verb in (watch, tally):
+    own[digest].add_argument("out", type=Path)
+    for verb in (watch, tally, digest):
         own[verb].add_argument("--start", type=int, required=True, help="time 0, in Unix seconds")
+    own[watch].add_argument("--before", type=int, default=0, help="how many seconds before time 0 to begin")
     own[watch].add_argument("--seconds", type=int, default=900)
     own[watch].add_argument("--profile-at", type=int, nargs="*", default=[], help="when to take CPU profiles, which are left beside the logs")
     args = parser.parse_args()

@@ -92,6 +92,9 @@ class Usage:
                 self.memory[node] = max(self.memory[node], now["resident_memory_bytes"])
                 self.held[tick][node] = now["store_held_bytes"]
 
+    def wan_gb(self):
+        return sum(n for (site, to), n in self.sent.items() if to not in (site, "clients")) / 1e9
+
     @staticmethod
     def growth(ticks):
         """The most that the sum of all has stood above its first value."""
@@ -123,7 +126,7 @@ def print_cpu(usage, tallies, input_bytes):
         print(f"{site:<9} {tasks:7.0f} {usage.counters[site]['cpu_seconds_total']:8.0f} {busy:11.0f} {kernel['system']:13.0f} {busy / whole:5.0%} {kernel['waiting'] / whole:5.0%}")
     names, by_job = {owner: name for tally in tallies for owner, name in tally["names"].items()}, Counter()
     for owner, seconds in summed(tally["cpu"] for tally in tallies).items():
-        by_job[names.get(owner, "unknown").rstrip("-0123456789")] += seconds
+        by_job[names.get(owner, "unknown").rstrip("-_0123456789")] += seconds
     print("\njobs                       cpu_s", *(f"{job:<25} {seconds:6.0f}" for job, seconds in by_job.most_common()), sep="\n")
 
 
@@ -163,12 +166,13 @@ def print_sum(root, spec, files):
     faults = {job["name"]: fault(job, [line for line in verdicts if line["job"] == job["name"]], spread.machines(root)) for job in jobs}
     makespan = max(job["ended_s"] for job in jobs)
     waits = sorted(job["ended_s"] - job["submitted_s"] for job in jobs if job["name"].startswith("small"))
-    usage = Usage(line for line in having("sent") if line["t"] < makespan + spread.SAMPLE_S)
+    usage = Usage(line for line in having("sent") if 0 <= line["t"] < makespan + spread.SAMPLE_S)
     counters, kernel = summed(usage.counters.values()), summed(usage.kernel.values())
     input_bytes = sum(line["loaded"] for line in having("loaded"))
 
     print(*(f"{name}: {what}" for name, what in faults.items() if what), sep="\n")
-    print("large jobs ended at", *(f"{job['name']}={job['ended_s']:.0f}" for job in jobs if job["name"].startswith("large")))
+    large = sorted((job for job in jobs if not job["name"].startswith(("small", "medium"))), key=lambda job: job["ended_s"])
+    print("large jobs ended at", *(f"{job['name']}={job['ended_s']:.0f}" for job in large))
     print_cpu(usage, tallies, input_bytes)
     fast_links = print_links(spec, tallies, usage, makespan)
     print("\nleads' most memory, MB:", *(f"{tally['node']}={usage.memory[tally['node']] / 1e6:.0f}" for tally in tallies if tally["led"]))
@@ -180,9 +184,12 @@ def print_sum(root, spec, files):
                   "written": counters["store_written_bytes_total"], "kernel_written": kernel["written"],
                   "peak": usage.growth(usage.held), "kernel_peak": usage.growth(usage.disks)}
     figures |= {"input_gb": input_bytes / 1e9, **{f"{name}_x": count / input_bytes for name, count in over_input.items()},
-                "wan_gb": sum(n for (site, to), n in usage.sent.items() if to not in (site, "clients")) / 1e9,
+                "wan_gb": usage.wan_gb(),
                 "cpu_s": sum(value for series, value in counters.items() if "cpu_seconds" in series), "kernel_cpu_s": kernel["user"] + kernel["system"],
                 "fast_links_used": fast_links, "small_median_s": waits[len(waits) // 2], "small_p95_s": waits[len(waits) * 95 // 100]}
+    if loads := sorted(line["late_s"] for line in having("late_s")):
+        figures |= {"day_wan_gb": Usage(line for line in having("sent") if line["t"] < 0).wan_gb(), "loads": len(loads),
+                    "load_median_s": median(loads), "load_p99_s": loads[len(loads) * 99 // 100], "load_failures": sum(line["failed"] for line in having("late_s"))}
     print(" ".join(f"{name}={round(value, 2)}" for name, value in figures.items()))
     sys.exit(figures["bad"] > 0)
 

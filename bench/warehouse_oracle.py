@@ -16,6 +16,13 @@ def on(day: date, query: str) -> str:
     return with_filters(query).replace("$day", f"'{day}'")
 
 
+def plain_statement(model: Model) -> str:
+    """Stores the model's rows in DuckDB. That has neither partitions nor INSERT OVERWRITE, so the latter becomes a DELETE and an INSERT."""
+    statement = f"CREATE OR REPLACE TABLE {model.name} AS {model.rows}" if model.write == "{rows}" else model.statement()
+    return re.sub(r"INSERT OVERWRITE (\w+) PARTITION \(day = \$day\) (.*)",
+                  r"DELETE FROM \1 WHERE day = $day; INSERT INTO \1 SELECT *, $day FROM (\2)", statement, flags=re.DOTALL)
+
+
 class Rows:
     """Every row that is ever delivered, in a database for each table, since opening thousands of files for each query would take minutes."""
 
@@ -70,7 +77,7 @@ class Answers:
         self.stored = [model for model in self.models if model.write != "{rows}" or any(other.reads(model.name) for other in self.models)]
 
     def play(self) -> None:
-        """Needs the night before. DuckDB has neither partitions nor INSERT OVERWRITE, so that becomes a DELETE and an INSERT."""
+        """Needs the night before."""
         script = f"ATTACH '{self.database}' AS tonight; USE tonight;"
         if self.night > 1:
             script += f"ATTACH 'night{self.night - 1}.db' AS earlier (READ_ONLY);"
@@ -78,9 +85,7 @@ class Answers:
             if model.create:
                 script += (f"CREATE TABLE {model.name} AS FROM earlier.{model.name};" if self.night > 1
                            else model.create.replace("PARTITIONED BY (day)", "") + ";")
-            statement = f"CREATE TABLE {model.name} AS {model.rows}" if model.write == "{rows}" else model.statement()
-            script += re.sub(r"INSERT OVERWRITE (\w+) PARTITION \(day = \$day\) (.*)",
-                             r"DELETE FROM \1 WHERE day = $day; INSERT INTO \1 SELECT *, $day FROM (\2)", statement, flags=re.DOTALL) + ";"
+            script += plain_statement(model) + ";"
         sql.run(self.rows.views(script, self.night) + on(self.day, script), self.rows.folder)
 
     def query(self, name: str) -> str:

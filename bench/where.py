@@ -12,7 +12,6 @@ from pathlib import Path
 import node_logs
 from node_logs import Event
 
-MESSAGES = {"task", "job begins", "job written", "ledger call", "processors", "site state", "link state"}
 PHASES = {
     "map": "Map", "reuse": "Map", "combine": "Combine",
     "outline": "Asking before sending", "judge": "Asking before sending", "deliver": "Asking before sending", "rebuild": "Asking before sending",
@@ -79,7 +78,7 @@ def phase_of(task: Event) -> str:
 
 class Run:
     def __init__(self, logs: Path, start: float | None, end: float | None) -> None:
-        self.events = events = node_logs.read(logs, MESSAGES)
+        self.events = events = node_logs.read(logs, node_logs.TIMING)
         written = {event["job"]: event["at"] for event in events["job written"]}  # the last try is the one that applied
         # A job that has changed drivers begins more than once, and the first time counts.
         jobs = {e["job"]: Job(e["name"] or e["job"], e["at"], written[e["job"]]) for e in reversed(events["job begins"]) if e["job"] in written}
