@@ -52,12 +52,13 @@ def steady(s, stretch):
     """Holds each link at its middle rate, and delays every job and fault by a factor."""
     nodes = {site["name"]: site["nodes"] for site in s.sites}
 
-    def existing(node):
+    def existing(fault, node):
+        """A site's only node is not wiped, since no answer could then be right."""
         site, number = node.split("/")
-        return f"{site}/{int(number) % nodes[site]}"
+        return {"kill" if fault == "wipe" and nodes[site] == 1 else fault: f"{site}/{int(number) % nodes[site]}"}
 
     s.jobs = [(*job, round(at * stretch)) for *job, at in s.jobs]
-    s.events = [(round(at * stretch), {**what, fault: existing(what[fault])}) for at, what in s.events for fault in FAULTS if fault in what]
+    s.events = [(round(at * stretch), {"for": what["for"], **existing(fault, what[fault])}) for at, what in s.events for fault in FAULTS if fault in what]
 
 
 def harden(s):

@@ -178,6 +178,8 @@ class Run:
 
     def drop_shipped(self):
         self.only_with("shippers", shippers.drop)
+        for table in ("trips", "trucks", "tolls", "scans"):  # The lab has loaded these.
+            self.client.ask("drop", "--table", table)
         self.await_disks("all dropped", self.world.nodes(), disks.leftovers, under="**")
 
     def prepare_writers(self):
