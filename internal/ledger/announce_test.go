@@ -296,7 +296,6 @@ func TestAnAnnouncementHoldsNoDrainAndDoesNotOutliveASitesRemoval(t *testing.T) 
 	killed := f.command(1)
 	killed.tell(tabledb.Searching, "")
 	f.same(ok(f.StakeOf(f.ctx, "a")), ledger.Stake{})
-	f.is(f.removeIfEmpty("a"), core.ErrInvalid) // jobs wait for it
 	ok(0, f.Forgo(f.ctx, "t", "a", tabledb.Waiver{}, killed.notice.Announcement))
 	f.is(f.removeIfEmpty("a"), nil)
 	ok(0, f.ForgetSite(f.ctx, "a"))
@@ -304,7 +303,7 @@ func TestAnAnnouncementHoldsNoDrainAndDoesNotOutliveASitesRemoval(t *testing.T) 
 	late := f.command(2).notice
 	late.Found = []tabledb.Finding{{Listed: []tabledb.FoundFile{{Path: 1}}}}
 	f.is(errOf(f.Announce(f.ctx, late)), core.ErrInvalid) // no lead there would ever give it up
-	f.same(len(f.loading()), 0)
+	f.same(slices.ContainsFunc(f.loading(), func(l tabledb.Load) bool { return l.ID == late.Announcement }), false)
 }
 
 func TestARepeatMakesGoodAKilledLoadThatIsStillOpen(t *testing.T) {

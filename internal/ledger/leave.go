@@ -3,9 +3,9 @@ package ledger
 // This file keeps the removal of a site or a node from crossing a write that relies on it, and takes a site out of the tables.
 //
 // A site is removed by one write, that of its status change. Unless the removal is forced, that write must not cross one that gives
-// the site rows. Every way of doing so, be it a load, a revert, a move or a listing of attached files, first opens a load there.
-// So opening one writes the site's key under gained/ and guards its status change, and the removal guards that key and demands that no
-// load is open. Whichever comes second is refused. The tables forget the site afterwards, in writes that can be repeated.
+// the site rows. A revert, a move or a listing of attached files first opens a load there, and a site without a grant commits its loads here.
+// So each of those writes the site's key under gained/ and guards its status change, and the removal guards that key and demands that no
+// load is open and no grant. Whichever comes second is refused. The tables forget the site afterwards, in writes that can be repeated.
 //
 // Publishing an output guards the status changes of its sites too, and writes that key for one that is draining. The removal demands
 // that the key is as it was before the outputs were checked.
@@ -111,8 +111,7 @@ func (t *txn) stakeOf(site piece.Site) (stake Stake, err error) {
 		if slices.Contains(h.Grants.Sites(), site) {
 			stake.Granted = append(stake.Granted, h.Name)
 		}
-		// An announcement has no rows, and a draining site refuses the load that would bring them.
-		if slices.ContainsFunc(table.Loading, func(load tabledb.Load) bool { return there(load) && !load.Announces }) {
+		if slices.ContainsFunc(table.Loading, there) { // a move, a revert or a listing
 			stake.Loading = append(stake.Loading, h.Name)
 		}
 		stake.addReaders(h, site, open)
@@ -278,7 +277,10 @@ func (t *txn) forgetSite(h tabledb.History, site piece.Site) (more bool) {
 			size += len(t.Writes[counted].ValueBytes())
 		}
 	}
-	h.Grants.Of(site).End(t.Txn, h.Id)
+	g := h.Grants.Of(site)
+	if g.End(t.Txn, h.Id); g.MayHaveTail() { // nobody knows what it was loading
+		h.FailedLoads = append(slices.Clip(h.FailedLoads), tabledb.FailedLoad{Site: site, Partitions: []string{""}, Since: h.Version + 1})
+	}
 	if _, attached := tabledb.AttachmentAt(h.Attachments, site); len(t.Writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
 		return false
 	}

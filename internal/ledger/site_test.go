@@ -44,8 +44,9 @@ func TestAForgottenSiteHoldsNoRowsAndOwesNoSeals(t *testing.T) {
 	f.load("t", "a", file{"x", "day=1"})
 	f.load("t", "b", file{"y", "day=1"})
 	open := ok(f.begin("t", "b", file{"z", "day=1"}))
+	ok(0, f.statusChanges().Put(f.ctx, "b", standing{2}))
 	f.is(f.ForgetSite(f.ctx, "b"), nil)
-	f.is(errOf(f.commit(open, numbers)), core.ErrFenced)
+	f.is(errOf(f.commit(open, numbers)), core.ErrInvalid)
 	f.same([]any{f.rows("t"), ok(f.Table(f.ctx, "t")).Sites}, []any{1, "[a]"})
 }
 
@@ -116,16 +117,15 @@ func TestALoadIsNotCommittedOnTheWordOfANodeThatHasBegunToDrain(t *testing.T) {
 func TestASitesRemovalAndItsFirstLoadNeverBothSucceed(t *testing.T) {
 	f := setUp(t)
 	other, once := f.near(), sync.Once{}
-	var begun tabledb.Loading
-	f.kv.overtake.Store(new(func() { once.Do(func() { begun = ok(other.begin("new", "b", file{"x", ""})) }) }))
+	begun := ok(other.begin("new", "b", file{"x", ""}))
+	f.kv.overtake.Store(new(func() { once.Do(func() { ok(other.commit(begun, numbers)) }) }))
 	f.is(f.removeIfEmpty("b"), core.ErrInvalid)
-	f.same(ok(f.StakeOf(f.ctx, "b")), ledger.Stake{Loading: []string{"new"}})
-	ok(other.commit(begun, numbers))
-	f.is(f.removeIfEmpty("b"), core.ErrInvalid)
+	f.same(ok(f.StakeOf(f.ctx, "b")), ledger.Stake{Rows: []string{"new"}, Granted: []string{"new"}})
 
-	once = sync.Once{}
+	once, begun = sync.Once{}, ok(other.begin("newer", "c", file{"y", ""}))
 	f.kv.overtake.Store(new(func() { once.Do(func() { f.is(other.removeIfEmpty("c"), nil) }) }))
-	f.is(errOf(f.begin("newer", "c", file{"y", ""})), core.ErrInvalid)
+	f.is(errOf(f.commit(begun, numbers)), core.ErrInvalid)
+	f.is(errOf(f.begin("newest", "c", file{"z", ""})), core.ErrInvalid)
 }
 
 // The delay is that of a node which reads the ledger over a link. One table after another would take four minutes at least.

@@ -78,6 +78,8 @@ func TestARunningSliceHoldsNoRows(t *testing.T) {
 	f.dropRows(tabledb.Selection{Partition: "day=1"})
 	f.same(f.life(unit.Load), ledger.Dead)
 	f.same(len(ok(f.MovesFrom(f.ctx, "b"))), 0)
+	f.is(f.removeIfEmpty("b"), core.ErrInvalid) // its log may have more
+	ok(0, tabledb.Barriers{Ledger: &f.TableDB}.End(f.ctx, "b"))
 	f.is(f.removeIfEmpty("b"), nil)
 }
 

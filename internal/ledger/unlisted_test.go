@@ -10,6 +10,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -50,9 +51,9 @@ func TestAFailureWithoutADebtHoldsItsPartitionsUntilTheyAreForgoneOrSealed(t *te
 			id := f.NewRun(f.ctx, "t")
 			partitions := []map[string]any{{"Name": days[0]}, {"Name": days[1], "Repeated": true}}
 			f.patch("load/"+idOfT()+"/"+string(id), with(map[string]any{"ID": id, "Announcement": id, "Loader": "a/0", "Announces": true, "Searched": true, "Partitions": partitions}))
+			f.prepare(sitelog.Epoch{})
 			f.command(1).tell(tabledb.Loaded, days...)
-			f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: days[0]}), core.ErrLoading)
-			f.expire()
+			f.is(f.Seal(f.ctx, "t", tabledb.Seal{Site: "a", Partition: days[0]}), core.ErrInvalid)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 	"braid/internal/lab/oracle"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
@@ -62,6 +64,8 @@ func TestANodesKeyCannotLoadAsAnotherSite(t *testing.T) {
 	seat, err := voter.Start(m, voter.Config{Dir: t.TempDir(), Files: lists.New(m, disk, site.Locate)})
 	c.Must(err)
 	defer seat.Close()
+	book := seat.Ledger() // with a log of its own, every commit goes straight to the ledger
+	book.Log = sitelog.New(ledgertest.Open(ledgertest.Client(t), m.Identity(), nil, 2).Store, &book.TableDB)
 
 	for _, attack := range []struct {
 		name string
@@ -79,7 +83,7 @@ func TestANodesKeyCannotLoadAsAnotherSite(t *testing.T) {
 		{"naming an heir", thief.bequeath},
 	} {
 		t.Run(attack.name, func(t *testing.T) {
-			attack.try(thief{siege{c, t, c.Nodes("a/0")[0], shared}, m, seat.Ledger(), loader})
+			attack.try(thief{siege{c, t, c.Nodes("a/0")[0], shared}, m, book, loader})
 		})
 	}
 	c.Check(c.Submit("b", "FROM t"))
@@ -101,9 +105,9 @@ func (t thief) failsAsForged(table string) {
 func (t thief) writeLoad() {
 	splits, err := t.book.Splits(t.ctx(), t.onlyLoad("t"))
 	t.must(err)
-	begun, err := t.book.BeginLoad(t.ctx(), "planted", "b/0", tabledb.Offer{Sources: []tabledb.Source{{}}})
+	begun, err := t.book.Log.BeginLoad(t.ctx(), "planted", "b/0", tabledb.Offer{Sources: []tabledb.Source{{}}})
 	t.must(err)
-	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
+	_, err = ledgertest.Loader{Ledger: t.book}.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
 	t.must(err)
 	t.failsAsForged("planted")
 	if said, _ := t.Braid(t.ctx(), "b", "doctor"); !strings.Contains(said, "no node of b signed") {
@@ -127,9 +131,9 @@ func (t thief) plantType() {
 	loot, folder := filepath.Join(t.TempDir(), "loot"), filepath.Join(t.shared, "typed")
 	t.must(oracle.Write(folder+"/rows.csv", "SELECT 1 AS k"))
 	sql := fmt.Sprintf("VARCHAR) FROM (SELECT content AS c0 FROM read_text('%s'))) TO '%s'; COPY (FROM (SELECT 'planted' --", t.Nodes("b/0")[0].Config(), loot)
-	begun, err := t.book.BeginLoad(t.ctx(), "typed", "a/1", tabledb.Offer{Sources: []tabledb.Source{{}}})
+	begun, err := t.book.Log.BeginLoad(t.ctx(), "typed", "a/1", tabledb.Offer{Sources: []tabledb.Source{{}}})
 	t.must(err)
-	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: sql}}, nil)
+	_, err = ledgertest.Loader{Ledger: t.book}.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: sql}}, nil)
 	t.must(err)
 	for _, verb := range []string{"attach", "load"} {
 		said, err := t.Braid(t.ctx(), "b", verb, "typed", folder)
@@ -156,6 +160,11 @@ func (t thief) askForFiles() {
 		"attach.List": {"Table": "asked", "New": tabledb.Attachment{Site: "b", Location: t.shared}}, "attach.Read": {"Table": "asked"},
 	} {
 		if err := t.call("b/0", method, request); !strings.Contains(fmt.Sprint(err), "only a site's own nodes") {
+			t.Errorf("%s: %v", method, err)
+		}
+	}
+	for _, method := range []string{"site-log.greet", "site-log.join", "site-log.succeed"} {
+		if err := t.call("b/0", method, fields{}); !strings.Contains(fmt.Sprint(err), "only that site's nodes") {
 			t.Errorf("%s: %v", method, err)
 		}
 	}

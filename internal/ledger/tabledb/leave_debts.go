@@ -23,9 +23,7 @@ func CheckOwesNothing(t *Txn, site piece.Site) error {
 	all, err := t.PeekHistories(kv.PassOverNone)
 	var owing []string
 	for _, h := range all {
-		table := h.Latest()
-		// An open announcement may be of a loader that was killed. Otherwise it is about to be refused.
-		if len(table.Failures(site)) > 0 || slices.ContainsFunc(table.Loading, func(l Load) bool { return l.Site == site && len(l.Partitions) > 0 }) {
+		if len(h.Latest().Failures(site)) > 0 {
 			owing = append(owing, h.Name)
 		}
 	}

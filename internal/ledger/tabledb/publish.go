@@ -115,6 +115,7 @@ func (p Publication) addNews(t *Txn, h History, g Grant) (_ Head, changed bool) 
 		h.FailedLoads, changed = Except(h.FailedLoads, func(s FailedLoad) bool { return s.sumsUp(g.Site) }), true
 		if owed.Site, owed.Since = g.Site, h.Version+1; len(owed.Partitions) > 0 {
 			h.FailedLoads = append(h.FailedLoads, owed)
+			t.Put(core.GainedPrefix+string(g.Site), true) // which the site's removal guards
 		}
 	}
 	if h.Name == "" { // its first load has failed

@@ -11,12 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -28,18 +31,25 @@ type restoredEarlier struct {
 
 func (r restoredEarlier) GraceLeft() time.Duration { return max(0, r.Voters.GraceLeft()-r.by) }
 
+// withLog gives a handle a site's log that no restore touches.
+func withLog(l *ledger.Ledger, log *clientv3.Client) *ledger.Ledger {
+	l.Log = sitelog.New(ledgertest.Open(log, l.Self, nil, 1).Store, &l.TableDB)
+	return l
+}
+
 func TestWhatANewerCopyMayNameIsKeptForADayAfterARestore(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "a/0")
 	identity := must(must(pki.NewAuthority()).Issue("a/0"))
+	log := ledgertest.Client(t)
 	book := func(later time.Duration) *ledger.Ledger {
-		return ledger.New(restoredEarlier{c.voters["a/0"].finder, later}, identity, new(ledgertest.Disks).At("a"), func() int { return 1 })
+		return withLog(ledger.New(restoredEarlier{c.voters["a/0"].finder, later}, identity, new(ledgertest.Disks).At("a"), func() int { return 1 }), log)
 	}
 	submit := func(request string) piece.Owner {
 		return must(book(0).Submit(c.ctx, ledger.Spec{RequestID: request, User: "ada", SQL: "SELECT 1", Now: time.Now()}, "a", nil, false)).Attempt
 	}
 	job := submit("open")
-	load := must(book(0).BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
+	load := must(book(0).Log.BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
 	move := must(book(0).BeginEmpty(c.ctx, "t", "a/0"))
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
@@ -51,7 +61,7 @@ func TestWhatANewerCopyMayNameIsKeptForADayAfterARestore(t *testing.T) {
 	again := submit("nightly")
 	must(book(0).Cancel(c.ctx, job, "late"))
 	must(book(0).Cancel(c.ctx, again, "unwanted"))
-	c.check(book(0).AbandonLoad(c.ctx, load))
+	c.check(book(0).Log.AbandonLoad(c.ctx, load))
 	c.check(book(0).AbandonLoad(c.ctx, move))
 	for owner, spared := range map[piece.Owner]bool{job: true, load: true, move: true, forgotten: true, again: false} {
 		for later, want := range map[time.Duration]bool{0: spared, 23 * time.Hour: spared, 25 * time.Hour: false} {
@@ -118,10 +128,11 @@ func TestARestoreAfterOneUnderAClockThatWasFarAheadStillSparesFiles(t *testing.T
 	c.start("a/0")
 	c.write("a/0", "saved")
 	identity := must(must(pki.NewAuthority()).Issue("a/0"))
+	log := ledgertest.Client(t)
 	book := func() *ledger.Ledger {
-		return ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 })
+		return withLog(ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 }), log)
 	}
-	load := must(book().BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
+	load := must(book().Log.BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
 	c.kill("a/0")
@@ -130,7 +141,7 @@ func TestARestoreAfterOneUnderAClockThatWasFarAheadStillSparesFiles(t *testing.T
 	c.check(os.Chtimes(filepath.Join(memoDir, eraFile), lastWeek, lastWeek))
 	c.check(Restore(c.data("a/0"), memoDir, "a/0", &backup))
 	c.start("a/0")
-	c.check(book().AbandonLoad(c.ctx, load))
+	c.check(book().Log.AbandonLoad(c.ctx, load))
 	if !must(book().Fate(c.ctx, load)).Keeps(piece.Hash{}) {
 		t.Error("the files of a load that a newer copy may name can be deleted at once")
 	}
@@ -145,10 +156,11 @@ func TestAClockThatIsSetForwardAfterARestoreTakesNoneOfTheDay(t *testing.T) {
 	c.start("a/0")
 	c.write("a/0", "saved")
 	identity := must(must(pki.NewAuthority()).Issue("a/0"))
+	log := ledgertest.Client(t)
 	book := func() *ledger.Ledger {
-		return ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 })
+		return withLog(ledger.New(c.voters["a/0"].finder, identity, new(ledgertest.Disks).At("a"), func() int { return 1 }), log)
 	}
-	load := must(book().BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
+	load := must(book().Log.BeginLoad(c.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("x")}}})).ID
 	var backup bytes.Buffer
 	c.check(c.voters["a/0"].Backup(c.ctx, &backup))
 	c.kill("a/0")
@@ -164,7 +176,7 @@ func TestAClockThatIsSetForwardAfterARestoreTakesNoneOfTheDay(t *testing.T) {
 	c.check(os.Chtimes(filepath.Join(memoDir, eraFile), behind, behind))
 
 	c.start("a/0")
-	c.check(book().AbandonLoad(c.ctx, load))
+	c.check(book().Log.AbandonLoad(c.ctx, load))
 	if !must(book().Fate(c.ctx, load)).Keeps(piece.Hash{}) {
 		t.Error("the files of a load that a newer copy may name can be deleted at once")
 	}

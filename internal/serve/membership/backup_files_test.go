@@ -28,9 +28,11 @@ func TestANodeDoesNotLeaveWithTheLastSoundCopyOfWhatOnlyABackupNames(t *testing.
 	ctx, c, dirs := t.Context(), meshtest.Start(t, "a/0", "a/1"), map[piece.Node]string{"a/0": t.TempDir(), "a/1": t.TempDir()}
 	book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
 	split, backups, id := piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}, ledger.BackupsOf(book), ledger.NewBackupID()
-	begun, err := book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
+	loader := ledgertest.Loader{Ledger: book}
+	go loader.AnswerBarriers(ctx)
+	begun, err := loader.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
 	must(err)
-	_, err = book.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: split, Rows: 1}})
+	_, err = loader.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: split, Rows: 1}})
 	must(err)
 	must(backups.Take(ctx, id, io.Discard, func(context.Context, io.Writer) error { return nil }))
 	must(backups.Saved(ctx, id))

@@ -29,9 +29,9 @@ func TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists(t *testing.T) {
 			ctx, c, dirs := t.Context(), meshtest.Start(t, "a/0", "a/1"), map[piece.Node]string{"a/0": t.TempDir(), "a/1": t.TempDir()}
 			book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
 			split := piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}
-			begun, err := book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
+			begun, err := book.Log.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
 			if err == nil && committed {
-				_, err = book.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: split, Rows: 1}})
+				_, err = ledgertest.Loader{Ledger: book}.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: split, Rows: 1}})
 			}
 			must(err)
 			for node, dir := range dirs {

@@ -138,6 +138,7 @@ func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
 		if err := d.checkForce(ctx, name); err != nil {
 			return err
 		}
+		d.log.hearOut(ctx, name)
 	case drained.Standing == mesh.Serving:
 		return refuse("%s is not drained: run `braid drain %s` first", name, name)
 	default:

@@ -126,3 +126,15 @@ func checkAllEnded(ctx context.Context, m *mesh.Mesh, name Name) error {
 	}
 	return tabledb.RefuseOwing(name.site(), open.Announced)
 }
+
+// hearOut comes before a removal by force. Jobs warn of whatever a site with a grant may have been loading, which is nothing if it can say so.
+func (k *logKeeper) hearOut(ctx context.Context, name Name) {
+	if !name.isSite() || !k.mesh.Reachable(name.site()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, askLimit/2)
+	defer cancel()
+	if open, err := askUnended(ctx, k.mesh, name.site()); err == nil && len(open.Announced) == 0 {
+		_ = k.barriers().End(ctx, name.site()) // or else they warn
+	}
+}

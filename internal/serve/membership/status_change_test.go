@@ -28,7 +28,10 @@ func openManager(t *testing.T) (*Manager, *ledger.Ledger) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return d, book("b/0")
+	atB := book("b/0")
+	serveLog(Config{Mesh: c.Mesh("b/0"), Ledger: atB})
+	go ledgertest.Loader{Ledger: atB}.AnswerBarriers(t.Context())
+	return d, atB
 }
 
 func TestALateCopyOfADrainDoesNotOutdoItsUndo(t *testing.T) {
@@ -47,9 +50,9 @@ func TestALateCopyOfADrainDoesNotOutdoItsUndo(t *testing.T) {
 func TestRowsAtASiteThatHasBeenRemovedAreGivenUpOnlyByForce(t *testing.T) {
 	d, atB := openManager(t)
 	ctx := t.Context()
-	begun, err := atB.BeginLoad(ctx, "t", "b/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
+	begun, err := atB.Log.BeginLoad(ctx, "t", "b/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})
 	if err == nil {
-		_, err = atB.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: piece.File{Size: 1}, Rows: 1}})
+		_, err = ledgertest.Loader{Ledger: atB}.CommitLoad(ctx, begun, []piece.Column{{Name: "n", Type: "BIGINT"}}, []piece.Split{{File: piece.File{Size: 1}, Rows: 1}})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -119,4 +122,28 @@ func TestADrainThatWasUndoneAfterTheBackupCanBeginAgain(t *testing.T) {
 	if _, err := d.Drain(t.Context(), "b", ""); err != nil || d.Mesh.SiteStanding("b") != mesh.Draining {
 		t.Errorf("the drain gave %v, and the site is %v", err, d.Mesh.SiteStanding("b"))
 	}
+}
+
+func TestASiteIsNotRemovedWhileItsLogHasACommandOrAFailure(t *testing.T) {
+	d, atB := openManager(t)
+	ctx := t.Context()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	id, err := atB.Log.NewRun(ctx, "t", false)
+	must(err)
+	found := []tabledb.Finding{{Partition: "day=1", Listed: []tabledb.FoundFile{{Path: 1}}}}
+	for _, stage := range []tabledb.Stage{tabledb.Found, tabledb.GaveUp} { // of which the ledger is told nothing
+		_, err := atB.Log.Announce(ctx, tabledb.Notice{Run: tabledb.Run{Announcement: id}, Table: "t", Loader: "b/0", Stage: stage, Found: found})
+		must(err)
+		_, err = d.Drain(ctx, "b", "")
+		must(err)
+		if err := d.Remove(ctx, "b", false); err == nil || !strings.Contains(err.Error(), "braid forgo t") || d.Mesh.SiteStanding("b") != mesh.Draining {
+			t.Fatalf("at stage %d the removal gave %v, and the site is %v", stage, err, d.Mesh.SiteStanding("b"))
+		}
+	}
+	must(atB.Log.Forgo(ctx, "t", tabledb.Waiver{}))
+	must(d.Remove(ctx, "b", false))
 }
