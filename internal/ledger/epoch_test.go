@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/kv"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
@@ -45,7 +46,7 @@ func TestAnEarlierReleasesNoticesLeaveTheirDebts(t *testing.T) {
 		return tabledb.Notice{Run: tabledb.Run{Announcement: id}, Table: "t", Loader: "a/0", Stage: stage, Found: found}
 	}
 	failed, ended := tabledb.LoadID(idOfT(), 1), tabledb.LoadID(idOfT(), 1)
-	f.forge("gone/"+string(ended), []byte{0xf5})
+	f.forge("gone/"+string(ended), kv.Content(kv.Encode(true)))
 	f.prepare(sitelog.Epoch{}, notice(failed, tabledb.Found, "day=2"), notice(failed, tabledb.GaveUp, "day=2"), notice(ended, tabledb.GaveUp, "day=3"))
 	f.same(f.owed("a"), "[day=2]")
 	f.same(len(f.loading()), 0)
