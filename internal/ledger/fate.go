@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -155,40 +154,9 @@ func findJobAndBackups(t *txn, id tabledb.JobID, backups *heldBackups) (j Job, f
 }
 
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {
-	var needed tabledb.Load
-	var trace tabledb.Trace
-	isWhole := false
-	read := func(t *txn, backups *heldBackups) (life Life, err error) {
-		h, err := t.History(table)
-		if err != nil {
-			return Unknown, err
-		}
-		record, _ := h.Load(id)
-		isWhole = record.ID != "" && !slices.ContainsFunc(record.Partitions, tabledb.Partition.HasEnded)
-		if needed, life, err = t.needed(h, id); life == Unknown && trace.Gone {
-			life = Dead
-		}
-		if err == nil && life > Alive {
-			*backups, err = readHeld(t)
-		}
-		return life, err
-	}
-	fate, err := l.viewLife(ctx, read)
-	// The site's log has a load before the ledger does, and a job may read it there after the ledger has dropped it.
-	// The ledger is read again after the log, so that a load which passes from the one to the other is seen in either.
-	if err == nil && !isWhole && l.Log != nil {
-		if trace, err = l.Log.TraceOf(ctx, table, id); err != nil || trace.Kept {
-			return Fate{Life: Alive}, err
-		}
-		after := l.Local()
-		after.Store.Floor = trace.Floor
-		if fate, err = after.viewLife(ctx, read); err == nil && fate.Life == Unknown && trace.MayBeMerged {
-			trace.Gone = true
-			after.Store.Floor = revisionOf(ctx, l.current().Store)
-			fate, err = after.viewLife(ctx, read)
-			err = cmp.Or(ctx.Err(), err)
-		}
-	}
+	q := lifeOfLoad{ledger: l, table: table, id: id}
+	fate, err := q.find(ctx)
+	needed := q.needed
 	if err != nil || fate.Life != Kept {
 		return fate, err
 	}

@@ -52,15 +52,6 @@ func (p *Publisher) Read(ctx context.Context, table string) (s Standing, err err
 // Unpublished gives the loads that the ledger lacks.
 func (s Standing) Unpublished() []tabledb.Load { return s.Tail.After(s.Grant.Published) }
 
-// KeepsDropped reports whether the table has lost rows since the first load in the log was confirmed.
-func (s Standing) KeepsDropped() bool {
-	if len(s.Tail.Loads) == 0 {
-		return false
-	}
-	judged := s.Tail.Loads[0].Judged
-	return s.Table.DroppedAt > judged || len(s.Table.Latest().RemovedSince(judged)) > 0 || s.Table.Retention.Advanced > judged
-}
-
 // HasNews reports whether the ledger lacks a seal, a watermark, a change of the site's debts or the start of its first load, or waits for the site to pause.
 func (s Standing) HasNews() bool {
 	isNew := func(e tabledb.Event) bool { return e.At > s.Grant.Published }
@@ -212,6 +203,7 @@ func (p *Publisher) Trim(ctx context.Context, id string, g tabledb.Grant) error 
 		head.Gate.MergedBefore = tabledb.NoteMerged(t.Txn.Txn, table.Id, head.Gate.MergedBefore, append(ended, batches...))
 		if len(t.Writes) > 0 || len(head.Events) < len(tail.Events) {
 			head.Gate = following(head.Gate, g)
+			tabledb.ForgetExpired(t.Txn.Txn, table.Head)
 			t.PutHead(tail.Name, head)
 		}
 		return nil

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
@@ -62,8 +64,10 @@ func (all Grants) unpaused() (sites []piece.Site) {
 // A Barrier is what one change has asked of the sites.
 type Barrier struct {
 	ledger *Ledger
-	// asked has the ids of the tables whose grants it must open again.
-	asked []string
+	// asked is the id of the table whose grants it must open again, if it has asked any site.
+	asked string
+	// paused are the grants that the present try has relied on.
+	paused Grants
 	// silent are the sites that did not answer.
 	silent []piece.Site
 	// first is the table's version before it asked.
@@ -84,7 +88,7 @@ func (b *Barrier) Update(ctx context.Context, change func(*Txn) error) (err erro
 		err = b.ledger.Store.Update(ctx, func(raw *kv.Txn) error {
 			b.unsure = b.unsure || raw.Unsure
 			t := Wrap(b.ledger, raw)
-			t.Barrier, t.Unsure = b, b.unsure
+			t.Barrier, t.Unsure, b.paused = b, b.unsure, nil
 			return change(t)
 		})
 		need, needed := errors.AsType[pauseNeeded](err)
@@ -110,7 +114,7 @@ func (bs Barriers) New() *Barrier { return &Barrier{ledger: bs.Ledger} }
 
 // needPauseInReach is History.NeedPause for a change that goes on without the sites that do not answer.
 func (b *Barrier) needPauseInReach(h History) error {
-	if len(b.asked) == 0 {
+	if b.asked == "" {
 		b.first = h.Version
 	}
 	sites := Except(h.Grants.unpaused(), func(site piece.Site) bool { return slices.Contains(b.silent, site) || !b.ledger.InReach(site) })
@@ -122,9 +126,7 @@ func (b *Barrier) needPauseInReach(h History) error {
 
 // await asks some sites to pause, and gives those that have not in time.
 func (b *Barrier) await(ctx context.Context, need pauseNeeded) (silent []piece.Site, _ error) {
-	if !slices.Contains(b.asked, need.id) {
-		b.asked = append(b.asked, need.id)
-	}
+	b.asked = need.id
 	isAmong := func(g Grant) bool { return slices.Contains(need.sites, g.Site) }
 	for ends := time.Now().Add(answerWithin); ; {
 		h, err := view(ctx, b.ledger.Local(), func(t *Txn) (History, error) { return t.PeekHistory(need.id) })
@@ -151,7 +153,6 @@ func (b *Barrier) await(ctx context.Context, need pauseNeeded) (silent []piece.S
 func (b *Barrier) set(ctx context.Context, table string, state GrantState, chosen func(Grant) bool) error {
 	return b.ledger.update(ctx, func(t *Txn) error {
 		h, err := t.PeekHistory(table)
-		t.Commutes = true
 		for _, g := range h.Grants {
 			if chosen(g) {
 				g.State = state
@@ -164,8 +165,34 @@ func (b *Barrier) set(ctx context.Context, table string, state GrantState, chose
 
 // lift may fail, since the sites go on by themselves in the end.
 func (b *Barrier) lift(ctx context.Context) {
-	for _, table := range b.asked {
-		_ = b.set(core.ApartFromCall(ctx), table, GrantOpen, func(g Grant) bool { return g.State == GrantAsked || g.State == GrantPaused })
+	if b.asked == "" {
+		return
+	}
+	if h, err := view(ctx, b.ledger.Local(), func(t *Txn) (History, error) { return t.PeekHistory(b.asked) }); err == nil && slices.ContainsFunc(h.Grants, Grant.isHeld) {
+		_ = b.set(core.ApartFromCall(ctx), b.asked, GrantOpen, Grant.isHeld)
+	}
+}
+
+func (g Grant) isHeld() bool { return g.State == GrantAsked || g.State == GrantPaused }
+
+// saw notes a table that the try has read.
+func (b *Barrier) saw(h History) {
+	if b != nil && b.asked == h.Id {
+		b.paused = h.Grants
+	}
+}
+
+// liftWith opens the grants in the change's own write, which spares the sites the wait for another. A grant that the change writes is left to it.
+func (b *Barrier) liftWith(t *kv.Txn) {
+	if b == nil || len(b.paused) == 0 || len(t.Writes) == 0 {
+		return
+	}
+	for _, g := range b.paused {
+		isOwn := func(write clientv3.Op) bool { return string(write.KeyBytes()) == GrantKey(b.asked, g.Site) }
+		if g.isHeld() && !slices.ContainsFunc(t.Writes, isOwn) {
+			g.State = GrantOpen
+			g.put(t, b.asked)
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func (all Grants) endAll(t *kv.Txn, table string) {
 func (all Grants) noteMissed(t *kv.Txn, h Head) {
 	for _, g := range all {
 		if g.MayHaveTail() {
-			g.Missed = h.Version + 1
+			g.State, g.Missed = GrantOpen, h.Version+1
 			g.put(t, h.Id)
 		}
 	}

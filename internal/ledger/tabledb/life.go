@@ -18,8 +18,9 @@ import (
 
 // A Trace is what a site's log has of one load.
 type Trace struct {
-	// Kept says that it is open, may be resumed, or has been confirmed and may be read through a cut.
-	Kept bool
+	// Kept says that it is open, may be resumed, or has been confirmed. In the last case Confirmed is its position.
+	Kept      bool
+	Confirmed piece.Position
 	// Gone says that the log is done with it. It is dead unless the ledger has it.
 	Gone bool
 	// MayBeMerged says that it is dead if it is not Kept, and the ledger's leader does not know it.
@@ -37,9 +38,13 @@ func (in *Intake) TraceOf(ctx context.Context, table string, load piece.Owner) (
 		}
 		var h Head
 		err = kv.Decode(kvs[0].Value, &h)
+		var record Load
+		if kvs[1] != nil && err == nil {
+			record, err = DecodeLoad(kvs[1])
+		}
 		gate, version := h.Log.Gate, versionIn(load)
 		return Trace{
-			Kept: kvs[1] != nil || kvs[2] != nil || kvs[3] != nil, Gone: kvs[4] != nil || kvs[5] != nil, Floor: gate.Floor,
+			Kept: kvs[1] != nil || kvs[2] != nil || kvs[3] != nil, Gone: kvs[4] != nil || kvs[5] != nil, Floor: gate.Floor, Confirmed: piece.Position(record.Since),
 			MayBeMerged: version < gate.MergedBefore && gate.MergedBefore-version < core.FarBehind, // a restore may have forgotten an older one
 		}, err
 	})
@@ -58,4 +63,11 @@ func NoteMerged(t *kv.Txn, table string, before int64, loads []piece.Owner) int6
 		t.Put(mergedKey(table, string(load)), true)
 	}
 	return max(before, oldest)
+}
+
+// ForgetExpired deletes a site's proofs of the loads that it has given up, as far as the table's retention stands for those.
+func ForgetExpired(t *kv.Txn, h Head) {
+	if h.BegunBefore > 0 {
+		t.Delete(GonePrefix+loadIDsFrom(h.Id, 0), clientv3.WithRange(GonePrefix+loadIDsFrom(h.Id, h.BegunBefore)))
+	}
 }

@@ -100,9 +100,7 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 		w.marks = append(w.marks, mark{s.Grant, time.Now()})
 	}
 	isRecent := func(m mark) bool { return time.Since(m.seen) < sitelog.PublishedWithin }
-	if s.KeepsDropped() { // their files stay for as long as the log has them
-		isRecent = func(mark) bool { return false }
-	} else if time.Since(w.trimmed) < trimEvery || isRecent(w.marks[0]) {
+	if time.Since(w.trimmed) < trimEvery || isRecent(w.marks[0]) {
 		return nil
 	}
 	w.trimmed = time.Now()

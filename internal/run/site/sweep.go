@@ -218,11 +218,11 @@ func (t *leadership) judge(owner piece.Owner, files int) (alive bool, _ error) {
 	if err == nil && fate.Life == ledger.Unknown {
 		t.noteUnknown(owner)
 	}
-	if err != nil || fate.Life <= ledger.Alive {
-		return err == nil && fate.Life == ledger.Alive, err
-	}
 	if fate.Pinned {
 		t.sweeper.askAfter(owner, pinnedFor)
+	}
+	if err != nil || fate.Life <= ledger.Alive {
+		return err == nil && fate.Life == ledger.Alive, err
 	}
 	if fate.Tallied {
 		return false, nil
