@@ -7,11 +7,15 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -178,7 +182,9 @@ func TestNoFileIsDeletedUntilTheSecondSiteKnowsThatItsOwnerIsDead(t *testing.T) 
 	t.Parallel()
 	voters := lopsided{ledgertest.Client(t), make(chan struct{})}
 	l := ledger.New(voters, ok(ok(pki.NewAuthority()).Issue("a/0")), new(ledgertest.Disks).At("a"), func() int { return 2 })
-	f := fixture{Ledger: l, t: t, ctx: t.Context(), at: func(piece.Site) *ledger.Ledger { return l }}
+	l.Log = sitelog.New(kv.Store{Voters: lopsided{client: ledgertest.Client(t)}, Node: l.Self.Node}, &l.TableDB)
+	sites := &siteSet{leads: map[piece.Site]ledgertest.Loader{}, ctx: t.Context(), connect: func(*clientv3.Client, piece.Site) *ledger.Ledger { return l }}
+	f := fixture{Ledger: l, t: t, ctx: t.Context(), at: func(piece.Site) *ledger.Ledger { return l }, sites: sites}
 	load, output := f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"}), ok(f.publish(f.submit("first", "")))
 	f.dropRowsOf("t", "day=1")
 	ok(f.DropOutput(f.ctx, output.ID, "unwanted"))

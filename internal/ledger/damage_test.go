@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
@@ -43,8 +44,9 @@ func TestARecordUnderAnotherKeyIsNotRead(t *testing.T) {
 
 func TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted(t *testing.T) {
 	f := setUp(t)
+	f.load("t", "a", file{"first", ""})
 	begun := ok(f.begin("t", "a", file{"x", ""}))
-	open := f.oldest("load/")
+	open := f.oldest("~log/a/load/")
 	ok(f.commit(begun, numbers))
 
 	// This member shows the load as it was before its commit, and all else as it is.
@@ -53,7 +55,7 @@ func TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted(t *testing.T) {
 	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 	defer cancel()
 	_ = rotten.AbandonLoad(ctx, begun.ID) // it can never apply, and tries until the context ends
-	f.same(f.rows("t"), 1)
+	f.same([]any{f.rows("t"), len(f.tail("a").Loads)}, []any{2, 1})
 }
 
 // staleRecord answers reads of one key with an earlier revision.
@@ -78,7 +80,7 @@ func (t *staleTxn) Commit() (*clientv3.TxnResponse, error) {
 	for _, r := range (*pb.TxnResponse)(resp).GetResponses() {
 		for i, pair := range r.GetResponseRange().GetKvs() {
 			if string(pair.Key) == string(t.old.Key) {
-				r.GetResponseRange().Kvs[i] = t.old
+				r.GetResponseRange().Kvs[i] = proto.CloneOf(t.old) // a log's client takes the prefix off its key
 			}
 		}
 	}

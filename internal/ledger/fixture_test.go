@@ -45,8 +45,8 @@ func newFixture(t *testing.T, limit time.Duration) fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	authority, disks := ok(pki.NewAuthority()), new(ledgertest.Disks)
-	sites := &siteSet{leads: map[piece.Site]ledgertest.Loader{}, ctx: ctx, connect: func(site piece.Site) *ledger.Ledger {
-		return ledgertest.Open(client, ok(authority.Issue(piece.Node(site+"/1"))), disks.At(site), 2)
+	sites := &siteSet{leads: map[piece.Site]ledgertest.Loader{}, ctx: ctx, member: client, connect: func(member *clientv3.Client, site piece.Site) *ledger.Ledger {
+		return ledgertest.Open(member, ok(authority.Issue(piece.Node(site+"/1"))), disks.At(site), 2)
 	}}
 	var connect func() fixture
 	connect = func() fixture {
@@ -90,6 +90,8 @@ type flakyTxn struct {
 	clientv3.Txn
 	kv                   *flakyKV
 	writes, round, isLog bool
+	// asks says that it is the write that asks sites to pause, and not the change that waits for that.
+	asks bool
 }
 
 func (t *flakyTxn) If(cs ...clientv3.Cmp) clientv3.Txn {
@@ -98,6 +100,7 @@ func (t *flakyTxn) If(cs ...clientv3.Cmp) clientv3.Txn {
 }
 
 func (t *flakyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
+	t.asks = len(ops) > 0 && bytes.HasPrefix(ops[0].KeyBytes(), []byte(tabledb.GrantPrefix)) && ops[0].IsPut()
 	for _, op := range ops {
 		t.writes = t.writes || !op.IsGet()
 		t.round = t.round || !op.IsSerializable()
@@ -139,7 +142,7 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	} else if t.writes {
 		t.kv.logged.Add(1)
 	}
-	if t.writes && err == nil {
+	if t.writes && !t.asks && err == nil {
 		if then := t.kv.lose.Swap(nil); then != nil {
 			(*then)()
 			return nil, errors.New("the answer was lost")

@@ -165,8 +165,8 @@ func TestAFarSiteIsNotOvertakenForEver(t *testing.T) {
 	f.load("t", "b", file{"x", "day=2027-01-02"})
 	var begun tabledb.Loading
 	f.same(f.crowded(func() { begun = ok(f.begin("t", "b", file{"y", "day=2027-01-03"})) }), 1)
-	f.same(f.crowded(func() { ok(f.commit(begun, numbers)) }), 1)
-	f.same(f.crowded(func() { ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: "day=2027-01-03"})) }), 1)
+	f.same(f.crowded(func() { ok(f.commit(begun, numbers)) }), 2) // one to its site's log, and one that publishes that
+	f.same(f.crowded(func() { ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: "day=2027-01-03"})) }), 2)
 	// A drop's first try takes a place in the queue, and its second may meet a write that was already on its way.
 	if writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=2027-01-02"}, 0)) }); writes > 3 {
 		t.Errorf("the drop took %d writes", writes)

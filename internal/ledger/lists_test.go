@@ -84,6 +84,7 @@ func (f fixture) scan(filter between) ([]piece.Split, error) {
 }
 
 func (f fixture) ledgerBytes() (bytes int) {
+	f.trimLogs()
 	for _, kv := range ok(f.kv.Get(f.ctx, "", clientv3.WithPrefix())).Kvs {
 		bytes += len(kv.Key) + len(kv.Value)
 	}

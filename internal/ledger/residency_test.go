@@ -27,6 +27,7 @@ func (f fixture) regionsOf(j ledger.Job) piece.Regions {
 
 // stores reports whether any record has some text.
 func (f fixture) stores(text string) bool {
+	f.trimLogs()
 	return strings.Contains(fmt.Sprintf("%s", ok(f.kv.member.Get(f.ctx, "", clientv3.WithPrefix())).Kvs), text)
 }
 

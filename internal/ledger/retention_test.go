@@ -29,6 +29,8 @@ func TestExpiryLeavesNothingThatGrows(t *testing.T) {
 		ok(0, f.SealDespiteFailure(f.ctx, "t", tabledb.Seal{Site: "a", Partition: day}))
 		ok(f.Expire(f.ctx, first.AddDate(0, 0, n+1).Add(time.Hour)))
 		ok(f.Tidy(f.ctx))
+		ok(0, f.tidyLogs("t", time.Time{}))
+		f.trimLogs()
 		return ok(f.kv.Get(f.ctx, "", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
 	}
 	var keys []int64
@@ -53,7 +55,7 @@ func TestExpirySparesWhatIsPinnedUndatedOrNewest(t *testing.T) {
 	ok(0, f.Retain(f.ctx, "t", 1, true))
 	f.same(ok(f.Expire(f.ctx, time.Now().AddDate(20, 0, 0)))["t"].Rows, 2) // a clock that is far ahead
 	ok(f.Tidy(f.ctx))
-	f.same([]any{f.rows("t"), rowsOf(ok(f.Pinned(f.ctx, reader.Pin...))[0]), f.life(old.ID), f.life(slow.ID)}, []any{3, 5, ledger.Kept, ledger.Alive})
+	f.same([]any{f.rows("t"), rowsOf(ok(f.Pinned(f.ctx, reader.Pin...))[0]), f.life(old.ID), ok(f.at("b").Fate(f.ctx, slow.ID)).Life}, []any{3, 5, ledger.Kept, ledger.Alive})
 	ok(f.commit(slow, numbers))
 	ok(f.Cancel(f.ctx, reader.Attempt, ""))
 	f.same(f.life(old.ID), ledger.Dead)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
@@ -18,7 +20,8 @@ import (
 type siteSet struct {
 	mu      sync.Mutex
 	leads   map[piece.Site]ledgertest.Loader
-	connect func(piece.Site) *ledger.Ledger
+	member  *clientv3.Client
+	connect func(*clientv3.Client, piece.Site) *ledger.Ledger
 	ctx     context.Context
 }
 
@@ -26,8 +29,17 @@ func (s *siteSet) add(site piece.Site) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, known := s.leads[site]; !known {
-		s.leads[site] = ledgertest.Loader{Ledger: s.connect(site)}
+		s.leads[site] = ledgertest.Loader{Ledger: s.connect(s.member, site)}
 		go s.leads[site].AnswerBarriers(s.ctx)
+	}
+}
+
+// moveTo has the sites answer on a member that has been restored.
+func (s *siteSet) moveTo(member *clientv3.Client) {
+	known := s.names()
+	s.member, s.leads = member, map[piece.Site]ledgertest.Loader{}
+	for _, site := range known {
+		s.add(site)
 	}
 }
 
@@ -86,6 +98,13 @@ func (f fixture) tidyLogs(table string, interruptedBefore time.Time) error {
 		id := tabledb.TableID(table)
 		return errors.Join(l.Log.Tidy(f.ctx, id, interruptedBefore), l.Log.Publisher.Flush(f.ctx, id))
 	})
+}
+
+// trimLogs deletes from each site's log what it has published of table t, as its lead does a minute later.
+func (f fixture) trimLogs() {
+	ok(0, f.atEachSite(func(l ledgertest.Loader) error {
+		return l.Log.Publishing.Trim(f.ctx, idOfT(), ok(l.Log.Publishing.Read(f.ctx, idOfT())).Grant)
+	}))
 }
 
 func (f fixture) Seal(ctx context.Context, table string, seal tabledb.Seal) error {

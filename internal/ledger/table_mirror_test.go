@@ -94,6 +94,7 @@ func (h *randomHistory) backUpOrRestore() {
 	}
 	h.member, h.restore = h.restore(), nil
 	h.kv.KV = h.member.KV
+	h.sites.moveTo(h.member)
 }
 
 func TestAMirrorThatFollowsChangesEqualsATableMadeFromScratch(t *testing.T) {

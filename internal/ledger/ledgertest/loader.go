@@ -2,9 +2,6 @@ package ledgertest
 
 import (
 	"context"
-	"strings"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
@@ -85,12 +82,9 @@ func (l Loader) Forgo(ctx context.Context, table string, w tabledb.Waiver, silen
 // AnswerBarriers has the site pause and resume as its grants say, until the context ends. Unlike a lead, it does nothing else.
 // Run it on a goroutine of its own.
 func (l Loader) AnswerBarriers(ctx context.Context) {
-	l.Store.Watch(ctx, tabledb.GrantPrefix, 0, func(e *clientv3.Event) bool {
-		if table, isOwn := strings.CutSuffix(strings.TrimPrefix(string(e.Kv.Key), tabledb.GrantPrefix), "/"+string(l.Log.Site())); isOwn {
-			if s, err := l.Log.Publishing.Read(ctx, table); err == nil && (!s.IsInStep() || s.Grant.State == tabledb.GrantAsked) {
-				_ = l.Log.Publisher.Flush(ctx, table) // the barrier then fails
-			}
+	_ = l.Log.FollowGrants(ctx, func(table string) {
+		if s, err := l.Log.Publishing.Read(ctx, table); err == nil && (!s.IsInStep() || s.Grant.State == tabledb.GrantAsked) {
+			_ = l.Log.Publisher.Flush(ctx, table) // the barrier then fails
 		}
-		return false
 	})
 }

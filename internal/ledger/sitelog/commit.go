@@ -44,7 +44,7 @@ func (p *Publisher) Commit(ctx context.Context, s tabledb.Staged) (tabledb.Load,
 		return tabledb.Load{}, err
 	}
 	if err := p.Flush(ctx, table); err != nil {
-		return tabledb.Load{}, errors.Join(err, p.release(ctx, table, claim, tabledb.Grant{}))
+		return tabledb.Load{}, errors.Join(err, p.release(ctx, table, claim, tabledb.Grant{}, false))
 	}
 	load, g, err := p.ledger.Enter(ctx, s, claim)
 	if errors.Is(err, core.ErrUnavailable) { // a write may be on its way
@@ -52,7 +52,7 @@ func (p *Publisher) Commit(ctx context.Context, s tabledb.Staged) (tabledb.Load,
 	} else if err != nil {
 		return load, cmp.Or(p.settle(ctx, table, claim), err)
 	}
-	return load, p.release(ctx, table, claim, g)
+	return load, p.release(ctx, table, claim, g, s.EndsRun())
 }
 
 // claim shuts the gate for a load.
@@ -84,7 +84,7 @@ func (p *Publisher) claim(ctx context.Context, table string, s tabledb.Staged) (
 }
 
 // release opens the gate. The grant says whether the load has entered, and is zero if no write of it was sent.
-func (p *Publisher) release(ctx context.Context, table string, claim piece.Position, g tabledb.Grant) error {
+func (p *Publisher) release(ctx context.Context, table string, claim piece.Position, g tabledb.Grant, endsRun bool) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseLimit)
 	defer cancel()
 	return p.changeGate(ctx, table, "", func(t *tabledb.LogTxn, gate tabledb.Gate) (_ tabledb.Gate, err error) {
@@ -92,7 +92,7 @@ func (p *Publisher) release(ctx context.Context, table string, claim piece.Posit
 			return gate, nil
 		}
 		if g.Claim == claim && g.Entered {
-			err, gate = t.EndCommitted(gate.Load), following(gate, g)
+			err, gate = t.EndCommitted(gate.Load, endsRun), following(gate, g)
 		}
 		gate.Load = ""
 		return gate, err
@@ -109,5 +109,5 @@ func (p *Publisher) settle(ctx context.Context, table string, claim piece.Positi
 	if err != nil {
 		return err
 	}
-	return p.release(ctx, table, claim, g)
+	return p.release(ctx, table, claim, g, false)
 }

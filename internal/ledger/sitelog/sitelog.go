@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -64,4 +65,31 @@ func (l *Log) Tails(ctx context.Context) ([]tabledb.Tail, error) {
 // It returns when the callback is done, when the context ends, or when the watch breaks. Read again then.
 func (l *Log) Follow(ctx context.Context, tableID string, after piece.Position, each func(tableID string) (done bool)) {
 	l.Log.Store.Watch(ctx, tabledb.VersionPrefix+tableID, int64(after), func(e *clientv3.Event) bool { return each(path.Base(string(e.Kv.Key))) })
+}
+
+// FollowGrants names each table for which the site has a grant, and then each whose grant changes, until the context ends or the watch breaks.
+func (l *Log) FollowGrants(ctx context.Context, each func(tableID string)) error {
+	store, at := l.Ledger.Local().Store, int64(0)
+	store.Idle = true
+	tell := func(key []byte) {
+		if table, isOwn := strings.CutSuffix(strings.TrimPrefix(string(key), tabledb.GrantPrefix), "/"+string(l.Site())); isOwn {
+			each(table)
+		}
+	}
+	all, err := kv.View(ctx, store, func(t *kv.Txn) (*clientv3.GetResponse, error) {
+		keys, err := t.Keys(tabledb.GrantPrefix)
+		at = t.Revision
+		return keys, err
+	})
+	if err != nil {
+		return err
+	}
+	for _, stored := range all.Kvs {
+		tell(stored.Key)
+	}
+	store.Watch(ctx, tabledb.GrantPrefix, at, func(e *clientv3.Event) bool {
+		tell(e.Kv.Key)
+		return false
+	})
+	return nil
 }

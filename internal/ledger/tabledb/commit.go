@@ -194,6 +194,9 @@ func (s Staged) schema(load Load) drift.Schema {
 	return drift.Schema{Columns: without(s.listed.columns, load.Hidden), Widenings: s.listed.Widenings}
 }
 
+// EndsRun reports whether its command has no more to load.
+func (s Staged) EndsRun() bool { return s.listed.EndsRun }
+
 // Secure copies a long list of files to a second site. It must come before CommitIn.
 func (s Staged) Secure(ctx context.Context, files Files) error { return s.draft.Secure(ctx, files) }
 
@@ -239,7 +242,7 @@ func (s Staged) CommitIn(t *Txn) (load Load, err error) {
 }
 
 // EndCommitted ends an open load that the ledger now has, and pays its debts. The change must also raise the gate's floor.
-func (t *LogTxn) EndCommitted(id piece.Owner) error {
+func (t *LogTxn) EndCommitted(id piece.Owner, endsRun bool) error {
 	open, found := t.log.Load(id)
 	if !found || open.Since != 0 {
 		return nil
@@ -248,7 +251,7 @@ func (t *LogTxn) EndCommitted(id piece.Owner) error {
 		return nil
 	}
 	sources, _ := t.errand.Ledger.readSources(t.Ctx, open) // without them it pays only its own debt, and its command's success pays the rest
-	return t.payByCommit(open, sources, false)
+	return t.payByCommit(open, sources, endsRun)
 }
 
 // checkStillNew compares a load's files with those that the table has gained since it began, be they loaded or attached.

@@ -65,9 +65,12 @@ func NoteMerged(t *kv.Txn, table string, before int64, loads []piece.Owner) int6
 	return max(before, oldest)
 }
 
-// ForgetExpired deletes a site's proofs of the loads that it has given up, as far as the table's retention stands for those.
+// ForgetExpired deletes a site's proofs of the loads and commands that have ended, as far as the table's retention stands for those.
 func ForgetExpired(t *kv.Txn, h Head) {
-	if h.BegunBefore > 0 {
-		t.Delete(GonePrefix+loadIDsFrom(h.Id, 0), clientv3.WithRange(GonePrefix+loadIDsFrom(h.Id, h.BegunBefore)))
+	if h.BegunBefore == 0 {
+		return
+	}
+	for _, prefix := range []string{GonePrefix, endedKey(h.Id, "")} {
+		t.Delete(prefix+loadIDsFrom(h.Id, 0), clientv3.WithRange(prefix+loadIDsFrom(h.Id, h.BegunBefore)))
 	}
 }

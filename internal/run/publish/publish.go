@@ -7,11 +7,8 @@ package publish
 import (
 	"context"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/ledger"
@@ -67,32 +64,7 @@ func (t *term) followLog() error {
 	return nil
 }
 
-func (t *term) followGrants() error {
-	store, own := t.Ledger.Local().Store, "/"+string(t.Ledger.Log.Site())
-	store.Idle = true
-	wake := func(key []byte) {
-		if table, isOwn := strings.CutSuffix(strings.TrimPrefix(string(key), tabledb.GrantPrefix), own); isOwn {
-			t.wake(table)
-		}
-	}
-	var at int64
-	all, err := kv.View(t.ctx, store, func(raw *kv.Txn) (*clientv3.GetResponse, error) {
-		keys, err := raw.Keys(tabledb.GrantPrefix)
-		at = raw.Revision
-		return keys, err
-	})
-	if err != nil {
-		return err
-	}
-	for _, stored := range all.Kvs {
-		wake(stored.Key)
-	}
-	store.Watch(t.ctx, tabledb.GrantPrefix, at, func(e *clientv3.Event) bool {
-		wake(e.Kv.Key)
-		return false
-	})
-	return nil
-}
+func (t *term) followGrants() error { return t.Ledger.Log.FollowGrants(t.ctx, t.wake) }
 
 // wake has a table's worker look again, and starts one if there is none.
 func (t *term) wake(table string) {

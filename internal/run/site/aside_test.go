@@ -20,7 +20,7 @@ func TestABadCopyIsNeedlessOnlyIfAnotherNodeReadsOneOrItsOwnerIsDead(t *testing.
 	t.Parallel()
 	ctx, c, dir := t.Context(), meshtest.Start(t, "a/0", "a/1"), t.TempDir()
 	book := ledgertest.Open(ledgertest.Client(t), c.Mesh("a/0").Identity(), new(ledgertest.Disks).At("a"), 1)
-	load := ok(book.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})).ID
+	load := ok(book.Log.BeginLoad(ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("file")}}})).ID
 	h := store.Hold{Owner: load, File: piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}, Durable: true}
 	other := ok(store.Open(dir))
 	store.Serve(c.Mesh("a/1"), other)
@@ -36,5 +36,5 @@ func TestABadCopyIsNeedlessOnlyIfAnotherNodeReadsOneOrItsOwnerIsDead(t *testing.
 	}
 	expect("the other copy is sound", other.Put(h, strings.NewReader("rows")), true)
 	expect("it is listed, and has rotted", os.WriteFile(filepath.Join(dir, "kept", string(load), h.Hash.String()), []byte("rot!"), 0o600), false)
-	expect("the load is given up", book.AbandonLoad(ctx, load), true)
+	expect("the load is given up", book.Log.AbandonLoad(ctx, load), true)
 }

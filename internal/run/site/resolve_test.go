@@ -29,7 +29,7 @@ func loadNight(b *testing.B, book *ledger.Ledger, columns []piece.Column, night,
 	at := func(i int) string {
 		return day.Add(time.Duration(i) * (24 * time.Hour / time.Duration(count))).Format("2006-01-02 15:04:05.999999")
 	}
-	begun := ok(book.BeginLoad(b.Context(), "scans", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(night), Partition: partition}}}))
+	begun := ok(ledgertest.Loader{Ledger: book}.BeginLoad(b.Context(), "scans", "a/0", tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name(night), Partition: partition}}}))
 	var pages []piece.File
 	var splits []piece.Split
 	for i := range count {
@@ -42,7 +42,7 @@ func loadNight(b *testing.B, book *ledger.Ledger, columns []piece.Column, night,
 			pages, splits = append(pages, ok(book.Lists().PutPage(b.Context(), begun.ID, columns, splits))), nil
 		}
 	}
-	ok(book.CommitListed(b.Context(), begun, ok(book.Lists().Write(b.Context(), begun.ID, columns, pages, splits))))
+	ok(ledgertest.Loader{Ledger: book}.CommitListed(b.Context(), begun, ok(book.Lists().Write(b.Context(), begun.ID, columns, pages, splits))))
 }
 
 // BenchmarkFindSplits is a lead's work between a feed and its splits, with the lists in memory. The
