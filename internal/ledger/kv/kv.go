@@ -68,6 +68,8 @@ type Store struct {
 	Idle bool
 	// Unavailable, if set, takes the place of ErrUnavailable's words, for records that are not the ledger's.
 	Unavailable string
+	// InSite says that all its members are at one site, so that its rounds of consensus cross no link.
+	InSite bool
 }
 
 type reworded string
@@ -123,12 +125,12 @@ func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Clien
 func View[T any](ctx context.Context, s Store, read func(*Txn) (T, error)) (result T, err error) {
 	fresh, doubted := !s.Local, false
 	err = s.Try(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
-		t := &Txn{Ctx: ctx, client: client, fresh: fresh, Doubted: doubted}
+		t := &Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh, Doubted: doubted}
 		result, err = read(t)
 		doubted = true
 		if !fresh && (errors.Is(err, ErrNotFound) || t.Revision < s.Floor) {
 			fresh = true
-			result, err = read(&Txn{Ctx: ctx, client: client, fresh: fresh})
+			result, err = read(&Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh})
 		}
 		return err
 	})
@@ -143,7 +145,7 @@ func (s Store) Update(ctx context.Context, change func(*Txn) error) error {
 	for {
 		done, due := false, true
 		err := s.Try(ctx, func(ctx context.Context, client *clientv3.Client) error {
-			t := &Txn{Ctx: ctx, client: client, fresh: fresh, Unsure: unsure}
+			t := &Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh, Unsure: unsure}
 			err := change(t)
 			if err == nil && len(t.Writes) > 0 {
 				err = checkReplaced(t)
@@ -185,7 +187,7 @@ func (s Store) Update(ctx context.Context, change func(*Txn) error) error {
 // The guards must show that no record is replaced.
 func (s Store) Create(ctx context.Context, write func(*Txn)) (revision int64, err error) {
 	err = s.Try(ctx, func(ctx context.Context, client *clientv3.Client) error {
-		t := &Txn{Ctx: ctx, client: client}
+		t := &Txn{Ctx: ctx, client: client, inSite: s.InSite}
 		write(t)
 		resp, err := t.commit()
 		if err == nil && resp.Succeeded {

@@ -33,6 +33,7 @@ type Txn struct {
 	Applied func(revision int64)
 
 	client *clientv3.Client
+	inSite bool
 	fresh  bool // the first read goes by the leader
 	// otherwise is written if a guard fails.
 	otherwise []clientv3.Op
@@ -51,7 +52,7 @@ func (t Txn) Local() *Txn {
 // Fetch runs reads, all in one request.
 func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	if len(gets) > 0 && !gets[0].IsSerializable() {
-		logRound("read", gets)
+		t.logRound("read", gets)
 	}
 	resp, err := t.client.Txn(t.Ctx).Then(gets...).Commit()
 	if err != nil {
@@ -75,11 +76,11 @@ func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	return found, nil
 }
 
-// RoundMessage is in the debug log for each request that needs a round of consensus, which is what a small job or load waits for.
+// RoundMessage is in the debug log for each request that needs a round of consensus between sites, which is what a small job or load waits for.
 const RoundMessage = "ledger: a round of consensus"
 
-func logRound(kind string, ops []clientv3.Op) {
-	if len(ops) > 0 {
+func (t *Txn) logRound(kind string, ops []clientv3.Op) {
+	if len(ops) > 0 && !t.inSite {
 		slog.Debug(RoundMessage, kind, ops[0].KeyBytes())
 	}
 }
@@ -208,7 +209,7 @@ func (t *Txn) commit() (*clientv3.TxnResponse, error) {
 	if t.size() > MostBytes { // on a slow link the try would end before a voter could say so
 		return nil, ErrTooLarge
 	}
-	logRound("write", t.Writes)
+	t.logRound("write", t.Writes)
 	resp, err := t.client.Txn(t.Ctx).If(t.Guards...).Then(t.Writes...).Else(t.otherwise...).Commit()
 	if err != nil {
 		return nil, failureOf(err)

@@ -79,7 +79,7 @@ func HasUnloggedChange(t Table, site piece.Site, pin Pin, tail Tail) bool {
 		from := tail.After(last - 1)
 		return last == 0 || pin.Published[site] < last && last <= tail.Position && (len(from) == 0 || from[0].Positions.Last != last)
 	}
-	return slices.ContainsFunc(recentLoads(t, pin.Version), func(l Load) bool {
+	return slices.ContainsFunc(Unfolded(recentLoads(t, pin.Version)), func(l Load) bool {
 		isNew := l.Since > pin.Version && (l.Healed || l.FirstVersion() > pin.Version && l.Origin() == site && isUnlogged(l))
 		return l.Site == site && !l.IsAttached() && (isNew || slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Since > pin.Version }))
 	})

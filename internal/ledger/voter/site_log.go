@@ -102,7 +102,7 @@ func (l *SiteLog) Store() kv.Store { return l.storeOn(l) }
 func (l *SiteLog) unprepared() kv.Store { return l.storeOn(l.voter.finder) }
 
 func (l *SiteLog) storeOn(voters kv.Voters) kv.Store {
-	return kv.Store{Voters: voters, Node: l.voter.mesh.Self, Unavailable: fmt.Sprintf("the log of site %s did not answer; most of its voters must be up, and `braid doctor` names them", l.site())}
+	return kv.Store{Voters: voters, Node: l.voter.mesh.Self, InSite: true, Unavailable: fmt.Sprintf("the log of site %s did not answer; most of its voters must be up, and `braid doctor` names them", l.site())}
 }
 
 // Pick gives a client only of an epoch that has been prepared. A client never connects to another epoch's member.

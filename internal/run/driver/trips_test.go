@@ -2,8 +2,6 @@ package driver_test
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"braid/api"
@@ -35,7 +33,6 @@ func TestASmallJobWaitsForTwoRoundsOfConsensus(t *testing.T) {
 						t.Fatalf("%s gave %v: %v", req.Sql, job, err)
 					}
 				})
-				rounds = slices.DeleteFunc(rounds, isBesideTheJob)
 				if len(rounds) != 2 {
 					return fmt.Errorf("at %s, %s takes these rounds:\n%s", site, req.Sql, rounds)
 				}
@@ -44,6 +41,3 @@ func TestASmallJobWaitsForTwoRoundsOfConsensus(t *testing.T) {
 		}
 	}
 }
-
-// isBesideTheJob knows the reading of the sites' delayed notices, during which the job's tasks run.
-func isBesideTheJob(round string) bool { return strings.Contains(round, `read="delayed/`) }
