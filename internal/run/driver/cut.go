@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,8 +32,10 @@ import (
 
 const (
 	cutMethod = "driver.Cut"
-	// A site that waits says so after firstWord, and then after every laterWord. It answers at once when the wait is over.
-	firstWord, laterWord = 500 * time.Millisecond, 2 * time.Second
+	// A site that waits says why after firstWord, and again when that changes or after lastWord. It answers at once when the wait is over.
+	firstWord, lastWord = 500 * time.Millisecond, 15 * time.Second
+	// Meanwhile it looks at each change of its log, but less often the longer it has waited. The ledger may end the wait too.
+	longestPause, lookAtLeastEvery = 500 * time.Millisecond, 2 * time.Second
 	// cutWithin is ample for a site that must first publish its tail.
 	cutWithin = 30 * time.Second
 	// largeTail is the least for which a job is planned again, if it outweighs what the plan was made for.
@@ -47,9 +50,10 @@ type cutQuestion struct {
 	IsProgram bool
 	Outputs   []plan.Table
 	Pins      []tabledb.Pin
-	// Overtook is the site's entry in the job's record. Heard says that it has answered before, and Told that it has said what it waits for.
-	Overtook    piece.Position
-	Heard, Told bool
+	// Overtook is the site's entry in the job's record. Heard says that it has answered before, and Told has what it last said that it waits for.
+	Overtook piece.Position
+	Heard    bool
+	Told     string
 	// Asking says that the job has yet to be reported as running.
 	Asking bool
 }
@@ -118,15 +122,11 @@ func (c cutter) serve(m *mesh.Mesh) {
 }
 
 func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) {
-	patience := firstWord
-	if q.Told {
-		patience = laterWord
-	}
 	cuts := make([]cutting, len(q.Pins))
 	all, ctx := errgroup.WithContext(ctx)
 	for i, pin := range q.Pins {
 		cuts[i] = cutting{cutter: c, cutQuestion: q, pin: pin, site: c.book.Log.Site()}
-		all.Go(func() error { return cuts[i].run(ctx, time.Now().Add(patience)) })
+		all.Go(func() error { return cuts[i].run(ctx) })
 	}
 	if err := all.Wait(); err != nil {
 		return nil, err
@@ -145,7 +145,11 @@ func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) 
 	}
 	if len(lacks) > 0 { // it starts again only when it has waited for all, since it will not insist a second time
 		id, _ := tabledb.JobOf(q.Attempt)
-		return &cutAnswer{Why: lacks[0].Why(), Remedy: lacks[0].Remedy(id), Causes: lacks[0].causes()}, nil
+		answer = cutAnswer{Remedy: lacks[0].Remedy(id)}
+		for _, v := range lacks {
+			w := wait{why: answer.Why, causes: answer.Causes}.and(wait{why: v.Why(), causes: v.causes()})
+			answer.Why, answer.Causes = w.why, w.causes
+		}
 	}
 	return &answer, nil
 }
@@ -170,20 +174,25 @@ func (c *cutting) key() sitelog.CutKey {
 }
 
 // run looks until the job need not wait, or it is time to tell the driver that it must.
-func (c *cutting) run(ctx context.Context, until time.Time) error {
-	waiting, cancel := context.WithDeadline(ctx, until)
-	defer cancel()
-	for {
-		began := time.Now()
+func (c *cutting) run(ctx context.Context) error {
+	for began := time.Now(); ; {
 		if err := c.look(ctx); errors.Is(err, core.ErrChanged) && ctx.Err() == nil {
 			continue
 		} else if err != nil || len(c.lacks.delays) == 0 {
 			return err
 		}
-		ctxtime.Sleep(waiting, time.Since(began)) // a busy log changes all the time, and many jobs may wait
-		if c.book.Log.Follow(waiting, c.tail.ID, c.tail.Position, func(string) bool { return true }); waiting.Err() != nil {
-			return ctx.Err()
+		waited, limit := time.Since(began), firstWord
+		if strings.Contains(c.Told, c.lacks.Why()) {
+			limit = lastWord
 		}
+		if waited >= limit {
+			return nil
+		}
+		waiting, cancel := context.WithTimeout(ctx, min(limit-waited, lookAtLeastEvery))
+		if ctxtime.Sleep(waiting, min(waited/8, longestPause)) {
+			c.book.Log.Follow(waiting, c.tail.ID, c.tail.Position, func(string) bool { return true })
+		}
+		cancel()
 	}
 }
 

@@ -178,6 +178,7 @@ func (a *attempt) ask(q *inquiry, site piece.Site, question cutQuestion) {
 			return
 		case err != nil:
 			slog.Debug("ask a site for its cut", "job", a.record.ID, "site", site, "err", err)
+			question.Told = ""
 			q.hold(site, wait{})
 			ctxtime.Sleep(a.ctx, askAgainAfter)
 		case len(answer.Outdated) > 0:
@@ -185,7 +186,7 @@ func (a *attempt) ask(q *inquiry, site piece.Site, question cutQuestion) {
 			a.startOver(ledger.Restart{Warning: warning, Outdated: answer.Outdated, Overtook: map[piece.Site]piece.Position{site: answer.Position}})
 			ctxtime.Sleep(a.ctx, askAgainAfter)
 		case answer.Why != "":
-			question.Told = true
+			question.Told = answer.Why
 			q.hold(site, wait{why: answer.Why, remedy: answer.Remedy, causes: answer.Causes})
 		default:
 			q.hear(site, answer, true)
