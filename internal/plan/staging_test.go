@@ -39,3 +39,22 @@ func TestAStagingJobIsDividedOnlyIfSlicesHaveMostOfIt(t *testing.T) {
 		r.verify(t, c.sql, false)
 	}
 }
+
+// Iceberg tables and outputs have no counts of distinct values.
+func TestAStagingJobThatJoinsASmallTableIsDividedWithoutStatistics(t *testing.T) {
+	t.Parallel()
+	table := func(name string, rows int64, columns ...piece.Column) plan.Table {
+		return plan.Table{Name: name, Columns: columns, Sites: []plan.SiteStats{{Site: "a", Rows: rows, Bytes: 20 * rows}, {Site: "b", Rows: rows, Bytes: 20 * rows}}}
+	}
+	region := piece.Column{Name: "region", Type: "VARCHAR"}
+	payments := table("payments", 1e6, piece.Column{Name: "card", Type: "BIGINT"}, region)
+	payments.Copied = map[string]float64{"card": 0.95}
+	p, err := plan.Make(t.Context(), pool, plan.Query{
+		SQL: "SELECT card, rate FROM payments JOIN regions USING (region)", Now: now,
+		Tables: []plan.Table{payments, table("regions", 4, region, piece.Column{Name: "rate", Type: "DOUBLE"})},
+	})
+	check(t, err)
+	if last := p.Stages[len(p.Stages)-1]; last.DividedBy != "card" || last.Bytes < 2e6 {
+		t.Errorf("its two million rows are guessed at %d bytes, and divided by %q\n%s", last.Bytes, last.DividedBy, show(p))
+	}
+}

@@ -92,6 +92,7 @@ func (n *Node) joinSize(left, right Size) Size {
 			continue
 		}
 		a, b := shapeOf(l), shapeOf(r)
+		a, b = a.referringTo(b), b.referringTo(a)
 		distinct := max(1, min(a.Distinct, left.Rows), min(b.Distinct, right.Rows))
 		values, widest, table = values*distinct, max(widest, distinct), max(table, min(a.TableRows, b.TableRows))
 	}
@@ -105,6 +106,15 @@ func (n *Node) joinSize(left, right Size) Size {
 		return left.Times(Size{max(1, partners.Rows), max(1, partners.Low)})
 	}
 	return left.Times(partners)
+}
+
+// referringTo takes a join's key that nobody has counted for a foreign key, which has no more values than the other table has rows.
+// Outputs and Iceberg tables have no counts. Taken for unique, their keys would make a join with a table of seven rows give seven.
+func (s Shape) referringTo(other Shape) Shape {
+	if s.Uncounted && other.TableRows > 0 {
+		s.Distinct = min(s.Distinct, other.TableRows)
+	}
+	return s
 }
 
 // Selectivity guesses the share of rows that pass all the conditions.
