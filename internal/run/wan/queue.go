@@ -20,6 +20,9 @@ const (
 	// is longer than starvingAfter.
 	fairTurn      = 16
 	starvingAfter = 5 * time.Second
+	// A job that has at most briefUse of the link queued goes before its user's others, whatever its rank. It costs them
+	// little, and a job that reduces at its homes would otherwise wait seconds for a few kilobytes. Any link takes leastBrief bytes so.
+	briefUse, leastBrief = 250 * time.Millisecond, 4 << 10
 	// A file that was begun before is asked about, if that may save this many bytes.
 	worthAsking = 32 << 10
 	maxBegun    = 1 << 14
@@ -72,27 +75,33 @@ func newQueue() *queue {
 	return &queue{all: map[uint64]*transfer{}, begun: map[piece.Hash]bool{}}
 }
 
-func (q *queue) add(now stamp, t *transfer) {
+// add takes the link's rate, in bytes a second.
+func (q *queue) add(now stamp, t *transfer, rate float64) {
 	q.lastID++
 	t.id, t.since = q.lastID, now
-	q.rerank(t.Owner, t.Rank.Work)
+	queued := q.rerank(t.Owner, t.Rank)
+	t.Urgent = t.Urgent || float64(queued+t.Size) <= max(leastBrief, rate*briefUse.Seconds())
 	q.all[t.id] = t
 	q.size, q.unsent = q.size+t.Size, q.unsent+t.Size
 	q.begin(t)
 }
 
-// rerank gives an owner's parcels its latest work left. That falls as a job nears
+// rerank gives an owner's parcels its latest work left and chain, and returns their unsent bytes. The work falls as a job nears
 // its end, and its later parcels would otherwise overtake its earlier ones.
-func (q *queue) rerank(owner piece.Owner, work int) {
+func (q *queue) rerank(owner piece.Owner, latest piece.Rank) (unsent int64) {
 	changed := false
 	for _, t := range q.all {
-		if t.Owner == owner && t.Rank.Work != work {
-			t.Rank.Work, changed = work, true
+		if t.Owner != owner {
+			continue
+		}
+		if unsent += t.Size - t.offset; t.Rank.Work != latest.Work || t.Rank.Chain != latest.Chain {
+			t.Rank.Work, t.Rank.Chain, changed = latest.Work, latest.Chain, true
 		}
 	}
 	if changed {
 		slices.SortFunc(q.ready, compareTransfers)
 	}
+	return unsent
 }
 
 func compareTransfers(a, b *transfer) int {

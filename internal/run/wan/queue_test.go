@@ -19,7 +19,7 @@ func enqueue(q *queue, text string, priority int, seq int64) *transfer {
 	file := piece.File{Hash: sha256.Sum256([]byte(text)), Size: int64(len(text))}
 	p := Parcel{Hold: store.Hold{Owner: "job", File: file}, Rank: piece.Rank{Priority: priority}, Seq: seq}
 	t := newTransfer(p, bytes.NewReader([]byte(text)))
-	q.add(0, t)
+	q.add(0, t, 0)
 	return t
 }
 
@@ -51,10 +51,26 @@ func TestAJobsParcelsKeepTheirOrderAsItsRankRises(t *testing.T) {
 	for seq, text := range []string{"a", "b", "c"} {
 		file := piece.File{Hash: sha256.Sum256([]byte(text)), Size: 1}
 		p := Parcel{Hold: store.Hold{Owner: "job", File: file}, Rank: piece.Rank{Work: 30 - seq}, Seq: int64(seq)}
-		q.add(0, newTransfer(p, bytes.NewReader([]byte(text))))
+		q.add(0, newTransfer(p, bytes.NewReader([]byte(text))), 0)
 	}
 	if got := q.next(0, 1000); string(got.bytes) != "abc" {
 		t.Errorf("the batch holds %q", got.bytes)
+	}
+}
+
+func TestAJobWithLittleToSendGoesBeforeItsUsersOthers(t *testing.T) {
+	const rate = 100_000
+	q := newQueue()
+	add := func(owner piece.Owner, work, size int) *transfer {
+		file := piece.File{Hash: sha256.Sum256(fmt.Append(nil, q.lastID)), Size: int64(size)}
+		parcel := newTransfer(Parcel{Hold: store.Hold{Owner: owner, File: file}, Rank: piece.Rank{Work: work}}, bytes.NewReader(make([]byte, size)))
+		q.add(0, parcel, rate)
+		return parcel
+	}
+	large, first, second, beyond := add("better", 27, 10*rate), add("worse", 28, rate/10), add("worse", 28, rate/10), add("worse", 28, rate/10)
+	q.next(0, rate)
+	if first.offset+second.offset != rate/5 || beyond.offset != 0 || large.offset == 0 {
+		t.Errorf("the worse job's parcels got %d, %d and %d bytes, and the better one's %d", first.offset, second.offset, beyond.offset, large.offset)
 	}
 }
 
@@ -65,7 +81,7 @@ func TestUsersOfOnePriorityShareALinkEqually(t *testing.T) {
 			owner := fmt.Sprint("job", q.lastID)
 			file := piece.File{Hash: sha256.Sum256([]byte(owner)), Size: int64(size)}
 			parcel := newTransfer(Parcel{Hold: store.Hold{Owner: piece.Owner(owner), File: file}, Rank: rank}, bytes.NewReader(make([]byte, size)))
-			q.add(0, parcel)
+			q.add(0, parcel, 0)
 			sent[rank.User] = append(sent[rank.User], parcel)
 		}
 	}
