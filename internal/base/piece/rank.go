@@ -11,6 +11,9 @@ type Rank struct {
 	Deadline int64 // then earlier, in Unix seconds; 0 is none
 	Work     int   // then less work left: see WorkOf
 	Seq      int64 // then older
+	// Chain counts the longest chain of its user's open jobs that wait for this one. Unless a job is over in a moment, the longer
+	// chain goes before less work, since the jobs of a chain cannot make up for lost time by running side by side.
+	Chain int `cbor:",omitempty"`
 	// User submitted the job. It is not compared: users of one priority
 	// get equal shares of a queue, and Compare orders the jobs within a share.
 	User string `cbor:",omitempty"`
@@ -70,6 +73,8 @@ func (r Rank) Compare(s Rank) int {
 	return cmp.Or(
 		cmp.Compare(s.Priority, r.Priority),
 		r.CompareDeadlines(s),
+		cmp.Compare(min(r.Work, SmallWork+1), min(s.Work, SmallWork+1)),
+		cmp.Compare(s.Chain, r.Chain),
 		cmp.Compare(r.Work, s.Work),
 		cmp.Compare(r.Seq, s.Seq),
 	)

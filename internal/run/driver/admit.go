@@ -133,7 +133,7 @@ func (t *term) start(a *attempt) {
 }
 
 // sortFairly puts higher priorities first, and within one takes each user's next job in turn.
-// A user's own jobs go by deadline, and then those that run before those that do not.
+// A user's own jobs go by deadline, then those that run before those that do not, and then by the chains that wait for them.
 func sortFairly(entrants []entrant) {
 	waits := func(e entrant) int {
 		if e.driver == nil {
@@ -143,7 +143,7 @@ func sortFairly(entrants []entrant) {
 	}
 	slices.SortFunc(entrants, func(a, b entrant) int {
 		r, s := a.config.Rank, b.config.Rank
-		return cmp.Or(r.CompareDeadlines(s), cmp.Compare(waits(a), waits(b)), cmp.Compare(r.Seq, s.Seq), cmp.Compare(a.record.ID, b.record.ID))
+		return cmp.Or(r.CompareDeadlines(s), cmp.Compare(waits(a), waits(b)), cmp.Compare(s.Chain, r.Chain), cmp.Compare(r.Seq, s.Seq), cmp.Compare(a.record.ID, b.record.ID))
 	})
 	seen := map[tenant]int{}
 	for i, e := range entrants {

@@ -41,7 +41,7 @@ func (t *term) recorded(j ledger.Job, before bool) {
 			e = &entry{record: j, inherited: before}
 			t.cases[j.ID] = e
 		}
-		t.touched = append(t.touched, j.ID)
+		t.touched, t.chains.stale = append(t.touched, j.ID), true
 		if j.Epoch < e.record.Epoch {
 			return
 		}
@@ -75,6 +75,7 @@ func (t *term) takeUp(ticked bool) {
 			t.claim(e)
 		}
 	}
+	t.chains.update(t)
 	t.admit()
 }
 

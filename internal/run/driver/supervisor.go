@@ -71,6 +71,7 @@ type term struct {
 	// touched has the jobs whose records have changed since the last decision, and considered is when one last went through all.
 	touched    []tabledb.JobID
 	considered time.Duration
+	chains     chains
 	// unrecorded has the attempts whose job the ledger does not show yet (ahead.go).
 	unrecorded map[tabledb.JobID]*attempt
 }
