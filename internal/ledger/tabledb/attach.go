@@ -125,20 +125,33 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 	}
 	// A job has all sites list at once. So a file that has appeared at two of them is seen only by the second to commit.
 	id, _ := ParseLoad(load.ID)
-	for compared := map[piece.Owner]int64{}; ; {
-		h, err := view(ctx, l, func(t *Txn) (History, error) { return t.History(id) })
+	compared := map[piece.Owner]int64{}
+	compare := func(ctx context.Context, h History) error {
+		table := h.Latest()
+		others := listing.uncompared(table.Loads, compared)
+		err := l.checkListing(ctx, table, others, listing)
+		for i := 0; i < len(others) && err == nil; i++ {
+			compared[others[i].ID] = table.Version
+		}
+		return err
+	}
+	for from := l.Local(); ; from = l {
+		h, err := view(ctx, from, func(t *Txn) (History, error) { return t.History(id) })
 		if err != nil {
 			return after, err
 		}
-		table := h.Latest()
-		others := listing.uncompared(table.Loads, compared)
-		if err := l.checkListing(ctx, table, others, listing); err != nil {
+		if err := compare(ctx, h); err != nil && from == l {
 			return after, err
-		}
-		for _, other := range others {
-			compared[other.ID] = table.Version
+		} else if err != nil { // the nearest voter may not have heard that the other file is gone
+			continue
 		}
 		if err := l.update(ctx, func(t *Txn) (err error) {
+			// The site before it in the table's queue has just added a load. Leaving the queue to compare that would hold up all behind it.
+			if h, err := t.PeekHistory(id); err == nil && len(listing.uncompared(h.Latest().Loads, compared)) > 0 {
+				briefly, cancel := context.WithTimeout(t.Ctx, compareInTurn)
+				defer cancel()
+				_ = compare(briefly, h) // what it cannot compare, or refuses, is still uncompared
+			}
 			after, err = t.commitListing(listing, load, blobs, lost, compared)
 			return err
 		}); !errors.Is(err, errUncompared) {
@@ -146,6 +159,9 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 		}
 	}
 }
+
+// compareInTurn is well within the time for which a writer may be first in a table's queue.
+const compareInTurn = 500 * time.Millisecond
 
 var errUncompared = errors.New("a load has come since the listing's files were compared")
 

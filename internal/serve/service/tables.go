@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
+	"braid/internal/run/attach"
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/keep"
@@ -175,7 +176,11 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, er
 	if req.DespiteFailure {
 		seal = s.Ledger.SealDespiteFailure
 	}
-	return new(api.Done), seal(ctx, req.Table, tabledb.Seal{Site: s.site, Partition: req.Partition})
+	err := seal(ctx, req.Table, tabledb.Seal{Site: s.site, Partition: req.Partition})
+	if err == nil {
+		attach.ListSealed(ctx, s.Mesh, s.Ledger, req.Table)
+	}
+	return new(api.Done), err
 }
 
 const maxPartition = tabledb.LongestPartition
