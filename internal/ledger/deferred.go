@@ -7,6 +7,7 @@ package ledger
 // keeps its id and its attempt, so it can be waited for and cancelled throughout, and it happens once. See journal/nights-with-state.md.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -106,25 +108,34 @@ func shareAny(a, b []string) bool {
 	return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
 }
 
-// bindDeferred is Submit or Apply for a spec that Binds a deferred job. Finish is nil unless the job ends in this write.
-// It gives ErrFenced, or ErrChanged if a premise or a definition that was consulted has changed.
-func bindDeferred(ctx context.Context, l *Ledger, spec Spec, driver piece.Site, finish *Change) (Job, error) {
-	from := *spec.Binds
+// A binding is the write that binds a job.
+type binding struct {
+	spec Spec
+	// finish is set if the job ends in that write.
+	finish *Change
+	// pin, if it is set, has the guards and writes that give a new job the input of pinned.
+	pin    *kv.Txn
+	pinned Job
+}
+
+// bindDeferred is Submit or Apply for a spec that Binds a deferred job. It gives ErrFenced, or ErrChanged if a premise or a definition
+// that was consulted has changed, or the job's turn has not come. If the tables have changed, the job is left for its driver to pin.
+func bindDeferred(ctx context.Context, l *Ledger, driver piece.Site, b binding) (Job, error) {
+	spec, from, finish := b.spec, *b.spec.Binds, b.finish
 	return l.changeAttempt(ctx, from.Attempt, func(t *txn, j Job) (Job, error) {
+		pin := b.pin
+		b.pin = nil // if this write does not apply, its guards may be why
 		if err := j.drivenBy(from.Attempt, from.Epoch); err != nil || !j.IsUnbound() {
 			return j, err
 		}
-		if err := checkUses(t, spec.Consulted); err != nil {
+		if err := b.guard(t, j); err != nil {
 			return j, err
 		}
-		if err := checkPremises(t, spec.Premises); err != nil {
-			return j, err
-		}
-		if err := refuseLaterTable(t, j, spec.Writes); err != nil {
-			return j, err
-		}
-		guardPremises(t, spec.Premises)
 		deferral, outstanding := *j.Deferral, j.Outstanding
+		if pin != nil {
+			t.Guards, t.Writes = append(t.Guards, pin.Guards...), append(t.Writes, pin.Writes...)
+			j = j.asPinned(b.pinned)
+		}
 		deferral.Bound, j.Spec = true, spec
 		deferral.Changes = spec.Creates != nil || spec.Writes != nil || finish != nil && finish.Put != nil
 		j.Deferral, j.Outstanding, j.Binds = &deferral, outstanding, nil
@@ -132,11 +143,44 @@ func bindDeferred(ctx context.Context, l *Ledger, spec Spec, driver piece.Site, 
 			j.State, j.Ended, j.Output.Dropped, j.Unsettled = Finished, l.Now(), noOutput, t.Ledger.Voters.Lopsided()
 			return j, finish.write(t)
 		}
-		if t.expectReading(j); driver != j.Driver {
+		if pin == nil {
+			t.expectReading(j)
+		}
+		if driver != j.Driver {
 			j.Driver, j.Epoch = driver, j.Epoch+1
 		}
 		return j, nil
 	})
+}
+
+// asPinned gives a new job's record all that has happened to one that is still in its first attempt, and has only waited.
+func (j Job) asPinned(fresh Job) Job {
+	fresh.Seq, fresh.Driver, fresh.Epoch, fresh.Crashes, fresh.Histories = j.Seq, j.Driver, j.Epoch, j.Crashes, j.Histories
+	fresh.PinID = tabledb.Nonce() // a restored ledger may bind the attempt again
+	return fresh
+}
+
+// reopenedKey is written whenever a job that had ended is retried. Nothing else can give a job an open one to wait for,
+// since a member that has its record has those of all earlier jobs.
+const reopenedKey = core.AnsweredPrefix + "reopened"
+
+// guard checks all that the submission went by, and that no earlier job which this one conflicts with is open.
+// So its driver need not ask the leader.
+func (b binding) guard(t *txn, j Job) error {
+	if err := cmp.Or(checkUses(t, b.spec.Consulted), checkPremises(t, b.spec.Premises)); err != nil {
+		return err
+	}
+	guardPremises(t, b.spec.Premises)
+	if _, err := t.Get(reopenedKey, new(bool)); err != nil {
+		return err
+	}
+	open, err := t.openJobs(kv.PassOver)
+	if i := slices.IndexFunc(open, j.ConflictsWith); i >= 0 {
+		return fmt.Errorf("job %s comes after job %s, which has %w", j.ID, open[i].ID, core.ErrChanged)
+	} else if err != nil {
+		return err
+	}
+	return refuseLaterTable(t, j, b.spec.Writes)
 }
 
 // refuseLaterTable keeps a write out of a table that has taken the place of the one which it was meant for. It is bound after

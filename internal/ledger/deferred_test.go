@@ -5,6 +5,7 @@ import (
 
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 )
 
 func (f fixture) deferred(request string) ledger.Job {
@@ -59,4 +60,42 @@ func TestADeferredJobIsBoundOnceForEachAttempt(t *testing.T) {
 	f.same(retried.IsUnbound(), true)
 	f.same(bind(retried, "second").Query(), "second")
 	f.same(ok(ledger.CorrectDeferred(f.ctx, f.Ledger, failed, correction, "")).Query(), "second")
+}
+
+func TestADeferredJobIsPinnedAsItIsBoundUnlessItsTableHasChanged(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"one", "day=1"})
+	bind := func(j ledger.Job, table tabledb.Table) ledger.Job {
+		spec := binding(j)
+		spec.Tables = []string{"t"}
+		return ok(f.Submit(f.ctx, spec, "a", []tabledb.Table{table}, true))
+	}
+	first, second, read := f.deferred("1"), f.deferred("2"), ok(f.Table(f.ctx, "t"))
+	bound := bind(first, read)
+	f.same([]any{bound.State, bound.Attempt, bound.Seq, bound.Pin[0].Version}, []any{ledger.Running, first.Attempt, first.Seq, read.Version})
+	f.same(ok(f.Job(f.ctx, first.ID)).Pin, bound.Pin)
+
+	f.load("t", "a", file{"two", "day=2"})
+	bound = bind(second, read)
+	f.same([]any{bound.State, bound.IsUnbound(), len(bound.Pin)}, []any{ledger.Waiting, false, 0})
+}
+
+func TestAJobIsNotBoundWhileAnEarlierOneThatItConflictsWithIsOpen(t *testing.T) {
+	f := setUp(t)
+	writer := func(request string) ledger.Job {
+		return ok(f.Submit(f.ctx, ledger.Spec{RequestID: request, Deferral: &ledger.Deferral{Writes: []string{"t"}}}, "a", nil, false))
+	}
+	earlier, later := writer("1"), writer("2")
+	bind := func() error { return errOf(f.Submit(f.ctx, binding(later), "a", nil, true)) }
+	f.is(bind(), core.ErrChanged)
+
+	ok(f.Cancel(f.ctx, earlier.Attempt, "by ana"))
+	f.kv.overtake.Store(new(func() {
+		f.kv.overtake.Store(nil)
+		earlier = ok(f.Retry(f.ctx, earlier.Attempt, "a"))
+	}))
+	f.is(bind(), core.ErrChanged)
+
+	ok(f.Cancel(f.ctx, earlier.Attempt, "by ana"))
+	f.is(bind(), nil)
 }

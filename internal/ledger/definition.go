@@ -214,7 +214,7 @@ type Change struct {
 // was consulted has changed since. If the same user and request id have made a job before, it only returns that.
 func (ds Definitions) Apply(ctx context.Context, spec Spec, at piece.Site, change Change) (Job, error) {
 	if spec.Binds != nil {
-		return bindDeferred(ctx, ds.l, spec, at, &change)
+		return bindDeferred(ctx, ds.l, at, binding{spec: spec, finish: &change})
 	}
 	job := NewJob(spec, at, tabledb.Nonce())
 	job.State, job.Ended, job.Output.Dropped = Finished, spec.Now, noOutput

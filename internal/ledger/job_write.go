@@ -30,8 +30,6 @@ const maxReason = 4 << 10
 func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []tabledb.Table, ready bool, ahead ...func(Job)) (Job, error) {
 	if spec.RequestID == "" {
 		return Job{}, fmt.Errorf("%w: a submission needs a request id", core.ErrInvalid)
-	} else if spec.Binds != nil {
-		return bindDeferred(ctx, l, spec, driver, nil)
 	}
 	leave, err := l.enterWindow(ctx)
 	if err != nil {
@@ -39,6 +37,9 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 	}
 	defer leave()
 	job := NewJob(spec, driver, tabledb.Nonce()+originMark(l))
+	if spec.Binds != nil {
+		job.Attempt, ready, ahead = spec.Binds.Attempt, ready && spec.Binds.Try() == 1, nil // a later attempt may have to keep an earlier pin
+	}
 	var pin *kv.Txn
 	if ready {
 		if pin, err = pinning(ctx, l, &job, tables); err != nil {
@@ -51,6 +52,9 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		for _, tell := range ahead {
 			tell(job)
 		}
+	}
+	if spec.Binds != nil {
+		return bindDeferred(ctx, l, driver, binding{spec: spec, pinned: job, pin: pin})
 	}
 	for {
 		stored, applied, err := l.create(ctx, job, pin)
@@ -344,6 +348,7 @@ func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(
 				return j, err
 			}
 			t.expectReading(after)
+			t.Put(reopenedKey, true)
 		}
 		return after, err
 	})

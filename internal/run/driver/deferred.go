@@ -18,10 +18,14 @@ import (
 func (g *gate) bindInTurn() {
 	pprof.SetGoroutineLabels(g.ctx)
 	bound, ok := persist(g.attempt, "bind its SQL", func(ctx context.Context) (ledger.Job, error) {
-		if err := g.awaitEarlierJobs(ctx); err != nil {
-			return ledger.Job{}, err
+		for races := 0; ; races++ {
+			if err := g.awaitEarlierJobs(ctx, races > 0); err != nil {
+				return ledger.Job{}, err
+			}
+			if j, err := g.term.Bind(ctx, g.record); !errors.Is(err, core.ErrChanged) || races == mostRaces {
+				return j, err
+			}
 		}
-		return g.term.Bind(ctx, g.record)
 	})
 	if t := g.term; ok {
 		t.with(func() {
@@ -34,10 +38,13 @@ func (g *gate) bindInTurn() {
 }
 
 // awaitEarlierJobs returns once no job that this one comes after is open. It refuses the job if one that it needs has not finished.
-func (g *gate) awaitEarlierJobs(ctx context.Context) error {
+// This site may not have heard of a retry, but the write that binds the job then fails, and the next wait is in doubt.
+func (g *gate) awaitEarlierJobs(ctx context.Context, inDoubt bool) error {
 	for ctx.Err() == nil {
 		earlier, open := g.term.lastBefore(g.record)
-		if !open { // but this site may not have heard of a retry
+		if !open && !inDoubt && g.needsHaveFinished(ctx) {
+			return nil
+		} else if !open {
 			var err error
 			if earlier, open, err = g.lastBeforeByLeader(ctx); !open || err != nil {
 				return err
@@ -76,6 +83,14 @@ func (t *term) lastBefore(j ledger.Job) (_ tabledb.JobID, found bool) {
 		}
 	}
 	return last.record.ID, last.record.ID != ""
+}
+
+// needsHaveFinished goes by the nearest voter, since a job that has finished stays so.
+func (g *gate) needsHaveFinished(ctx context.Context) bool {
+	return !slices.ContainsFunc(g.record.Deferral.Needs(), func(id tabledb.JobID) bool {
+		j, err := g.term.Ledger.Local().Job(ctx, id)
+		return err != nil || j.State != ledger.Finished
+	})
 }
 
 func (g *gate) lastBeforeByLeader(ctx context.Context) (_ tabledb.JobID, found bool, err error) {

@@ -47,3 +47,36 @@ func TestASmallJobWaitsForTwoRoundsOfConsensus(t *testing.T) {
 
 // isBesideTheJob knows the reading of the sites' delayed notices, during which the job's tasks run.
 func isBesideTheJob(round string) bool { return strings.Contains(round, `read="delayed/`) }
+
+// A folder's statement is recorded when it is submitted. In its turn one write binds and pins it, and one publishes it.
+func TestAStepOfAChainWaitsForTwoRoundsOfConsensus(t *testing.T) {
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{"BRAID_LOG=debug"}})
+	c.Load("a", "t", "SELECT range % 10 AS k, range AS v FROM range(1000)")
+	for _, site := range []piece.Site{"a", "b"} {
+		client, try := c.At(site), 0
+		run := func(req *api.SubmitRequest) string {
+			job, err := client.Run(c.Context(), req, nil)
+			if err != nil || job.State != api.State_FINISHED {
+				t.Fatalf("%s gave %v: %v", req.Sql, job, err)
+			}
+			return job.Id
+		}
+		labtest.Eventually(t, func() error {
+			try++
+			name := fmt.Sprintf("%s_%d", site, try)
+			made := run(&api.SubmitRequest{Sql: fmt.Sprintf("CREATE TABLE made_%s AS SELECT k, max(v) AS v FROM t GROUP BY k", name)})
+			named := run(&api.SubmitRequest{Name: "named_" + name, Sql: "SELECT DISTINCT k FROM t"})
+			rounds := c.Rounds(site, func() {
+				run(&api.SubmitRequest{
+					Sql:      fmt.Sprintf("CREATE TABLE next_%s AS FROM made_%[1]s JOIN named_%[1]s USING (k)", name),
+					Inputs:   map[string]string{"named_" + name: named},
+					Deferral: &api.Deferral{After: []string{made}, Reads: []string{"made_" + name}, Writes: []string{"next_" + name}},
+				})
+			})
+			if len(rounds) != 3 {
+				return fmt.Errorf("at %s, the statement takes these rounds with its submission:\n%s", site, rounds)
+			}
+			return nil
+		})
+	}
+}

@@ -126,7 +126,7 @@ type Gate struct {
 func NewGate(ctx context.Context, l *ledger.Ledger, self *pki.Identity, founderHash string) *Gate {
 	g := &Gate{
 		self:       self,
-		collection: core.NewCollection[User](&l.Core, "user"),
+		collection: usersIn(l),
 		founder:    User{Name: Founder, Roles: []Role{Administer}, TokenHash: founderHash},
 		pace:       rate.NewLimiter(rate.Every(refreshGap), 1),
 	}
@@ -204,6 +204,20 @@ func (g *Gate) Users(ctx context.Context) ([]User, error) {
 		sorted = append(sorted, users[name])
 	}
 	return sorted, nil
+}
+
+// Named reads one user, who has no token hash if there is none, and gives the premise that this still holds.
+func (g *Gate) Named(ctx context.Context, from *ledger.Ledger, name string) (User, core.Premise, error) {
+	stored, premise, err := usersIn(from).Peek(ctx, name)
+	users := map[string]User{}
+	if stored != nil {
+		users[name] = *stored
+	}
+	return g.believed(users)[name], premise, err
+}
+
+func usersIn(l *ledger.Ledger) core.Collection[User] {
+	return core.NewCollection[User](&l.Core, "user")
 }
 
 // Set adds, replaces or revokes a user. It refuses to demote or revoke the only

@@ -130,22 +130,26 @@ func fixOwnOutput(ctx context.Context, s *Service, spec *ledger.Spec) error {
 type Binder struct{ service *Service }
 
 // Bind submits the job with the rights that its user has by then. It gives a *plan.Refusal if the job must fail.
+// A chain of jobs waits for this at each step, so it goes by the nearest voter, and only a refusal is confirmed by the leader.
 func (b Binder) Bind(ctx context.Context, j ledger.Job) (ledger.Job, error) {
-	users, err := b.service.Gate.Users(ctx)
-	if err != nil {
-		return j, err
+	book, spec := b.service.Ledger, j.AsSubmitted()
+	nearest := book.Local()
+	nearest.Store.Floor = j.Seq
+	user, premise, err := b.admit(ctx, nearest, j)
+	if isRefusal(err) {
+		user, premise, err = b.admit(ctx, book, j)
 	}
-	i := slices.IndexFunc(users, func(u auth.User) bool { return u.Name == j.User && u.TokenHash != "" && u.May(auth.Submit) })
-	if i < 0 {
-		return j, refuse("user %s may no longer submit jobs", j.User)
+	var bound ledger.Job
+	if spec.Binds, spec.Premises = &j, []core.Premise{premise}; err == nil {
+		bound, err = b.service.submit(auth.With(ctx, user), spec, nil)
 	}
-	spec := j.AsSubmitted()
-	spec.Binds = &j
-	if err = refuseOutOfOrder(ctx, b.service.Ledger, j); err == nil {
-		_, err = b.service.submit(auth.With(ctx, users[i]), spec, nil)
-	}
-	if err == nil { // the pin needs the revision of that write
-		return b.service.Ledger.Job(ctx, j.ID)
+	if err == nil && bound.State == ledger.Waiting { // the pin needs the revision of that write
+		if bound, err = nearest.Job(ctx, j.ID); err == nil && bound.IsUnbound() {
+			return book.Job(ctx, j.ID)
+		}
+		return bound, err
+	} else if err == nil {
+		return bound, nil
 	} else if !isFinal(err) || errors.Is(err, core.ErrChanged) || ctx.Err() != nil {
 		return j, err
 	}
@@ -153,6 +157,20 @@ func (b Binder) Bind(ctx context.Context, j ledger.Job) (ledger.Job, error) {
 		err = wire.Unwrap()
 	}
 	return j, refuse("%v", err)
+}
+
+// admit gives the job's user, and the premise that they are still so.
+func (b Binder) admit(ctx context.Context, from *ledger.Ledger, j ledger.Job) (auth.User, core.Premise, error) {
+	user, premise, err := b.service.Gate.Named(ctx, from, j.User)
+	if err != nil {
+		return user, premise, err
+	} else if user.TokenHash == "" || !user.May(auth.Submit) {
+		return user, premise, refuse("user %s may no longer submit jobs", j.User)
+	}
+	if j.Try() > 1 { // the nearest voter has all earlier jobs, but a retry must also know of the later ones
+		from = b.service.Ledger
+	}
+	return user, premise, refuseOutOfOrder(ctx, from, j)
 }
 
 // refuseOutOfOrder looks at the jobs that have ended. Those that are open keep their order by waiting for each other.

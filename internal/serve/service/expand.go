@@ -86,7 +86,7 @@ func (p *preparer) adopt(ctx context.Context, spec *ledger.Spec, res expand.Resu
 	return nil
 }
 
-// TablesRead goes by the ledger's leader, as the submission that follows it will.
+// TablesRead sees every statement that has ended, as the submission that follows it will. That takes one round of consensus.
 func (s *Service) TablesRead(ctx context.Context, req *api.TablesReadRequest) (*api.TableNames, error) {
 	if err := cmp.Or(checkLength(req.Sql), checkSearchPath(req.SearchPath)); err != nil {
 		return nil, err
@@ -96,7 +96,13 @@ func (s *Service) TablesRead(ctx context.Context, req *api.TablesReadRequest) (*
 	if statement, _ := ddl.Parse(req.Sql); req.Lenient && statement != nil { // one that is malformed is refused below
 		spec.SQL = cmp.Or(statement.Reads(), "SELECT 1")
 	}
-	refusal := (&preparer{Service: s, from: s.Ledger}).expand(ctx, &spec, nil)
+	catchingUp, cancel := patiently(ctx)
+	defer cancel()
+	book, err := ledger.CaughtUp(catchingUp, s.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	refusal := (&preparer{Service: s, from: book}).expand(ctx, &spec, nil)
 	if refusal != nil && !(req.Lenient && isRefusal(refusal)) {
 		return nil, refusal
 	}

@@ -206,7 +206,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 		}
 		if input, waits := errors.AsType[unboundInput](err); waits && spec.Deferral == nil && program == nil {
 			spec = input.deferBehind(spec)
-		} else if !errors.Is(err, core.ErrChanged) {
+		} else if !errors.Is(err, core.ErrChanged) || spec.Binds != nil { // whose driver reads its premises again
 			break
 		}
 	}
