@@ -258,6 +258,7 @@ func (d *Driver) advance(review bool) {
 			if cut, ok := d.proposer.Cut(st); ok {
 				if d.note(d.rules.Cut(st, cut)); st.IsCut() && st.Open() == 0 {
 					d.tellEarly(st)
+					d.planning.look(st, len(stages) > 1) // it may be final now, and the next stage must not be fed before the planner knows
 				}
 			}
 		}

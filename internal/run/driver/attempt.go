@@ -90,7 +90,7 @@ type wait struct {
 
 // begin goes on with the notes of the job's last attempt, if this term drove that.
 func (t *term) begin(j ledger.Job, recall bool, ahead *headStart, earlier *notes) *attempt {
-	slog.Debug("job begins", "job", j.ID, "name", j.Name, "epoch", j.Epoch)
+	slog.Debug("job begins", "job", j.ID, "name", j.ListedName(), "epoch", j.Epoch)
 	a := &attempt{term: t, record: j, ahead: ahead, notes: *cmp.Or(earlier, newNotes(t, j, recall))}
 	a.ctx, a.cancel = context.WithCancel(labelled(fair.For(t.ctx, j.User, j.Priority), j))
 	t.running[j.Attempt] = a
@@ -314,7 +314,7 @@ func (a *attempt) planned(query plan.Query) (*plan.Plan, bool) {
 }
 
 func (a *attempt) plan(query plan.Query) {
-	forgo := query.Forgo
+	query, forgo := a.slices.WithFindings(a.ctx, query), query.Forgo
 	p, ok := persist(a, "plan it", func(ctx context.Context) (p *plan.Plan, err error) {
 		if a.slices == nil || a.small && !a.slices.hasOwnSeries() {
 			return plan.Make(ctx, a.term.Pool, query)

@@ -220,6 +220,19 @@ func (f *SliceFinder) WithCopies(ctx context.Context, tables []plan.Table, first
 	return tables
 }
 
+// WithFindings is WithCopies for a later plan. The values that stages have reported may narrow a scan to the dates
+// that a copy has, as in an incremental model. A query that cannot be planned is left for its plan to refuse.
+func (f *SliceFinder) WithFindings(ctx context.Context, q plan.Query) plan.Query {
+	hasValues := func(o piece.Observed) bool { return len(o.Summaries) > 0 }
+	if f == nil || !slices.ContainsFunc(slices.Collect(maps.Values(q.Observed)), hasValues) || !f.hasCopies(ctx) {
+		return q
+	}
+	if narrowed, err := plan.Make(ctx, f.pool, q); err == nil {
+		q.Tables = f.WithCopies(ctx, q.Tables, narrowed.Stages)
+	}
+	return q
+}
+
 func (f *copyFinder) shares(ctx context.Context, table *tabledb.Table, stages []piece.Stage) map[string]float64 {
 	keys := f.keys(ctx, table)
 	if len(keys) == 0 {

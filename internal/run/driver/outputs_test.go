@@ -147,3 +147,22 @@ func TestAStagingJobWithoutACopyReadsItsSlices(t *testing.T) {
 	s.check(c.query("staged", staged, ""), 2)
 	c.query("", "SELECT parcel, sum(kg), max(note) FROM staged GROUP BY parcel", "staged.parcel")
 }
+
+// The copy lacks the older days, which only the value of the subquery rules out.
+func TestAnIncrementalModelIsMadeAtTheHomesOfItsNewRows(t *testing.T) {
+	t.Parallel()
+	c := &chain{copied: copied{labtest.Start(t, labtest.Sites(3, 1)), t}}
+	for day := 1; day <= 4; day++ {
+		c.loadDay("scans", day, scans)
+	}
+	c.Do("a", "declare", "scans", "--copy-by", "parcel")
+	labtest.Eventually(t, func() error {
+		text := c.Do("a", "explain", "SELECT parcel, max(note) FROM scans WHERE day = '2027-01-04' GROUP BY parcel")
+		if !strings.Contains(text, "reads the copy of") || strings.Contains(text, "scans the rest") {
+			return fmt.Errorf("the last day is not all copied:\n%s", text)
+		}
+		return nil
+	})
+	c.query("mark", "SELECT DATE '2027-01-03' AS day", "")
+	c.query("", "SELECT parcel, kg, note FROM scans WHERE day > (SELECT max(day) FROM mark)", "scans.parcel")
+}

@@ -36,7 +36,9 @@ type setback struct {
 // persist tries a step until it works, the attempt ends, or the job has failed by it.
 func persist[T any](a *attempt, step string, try func(context.Context) (T, error)) (result T, ok bool) {
 	for a.ctx.Err() == nil {
+		began := time.Now()
 		result, err := try(a.ctx)
+		slog.Debug("job step", "job", a.record.ID, "step", step, "took", time.Since(began), "err", err)
 		if !a.shouldTryAgain(step, err) {
 			return result, err == nil
 		}

@@ -153,7 +153,7 @@ func (f *SliceFinder) RecipeOf(stage *piece.Stage, side int) (_ slicing.Recipe, 
 	table := f.Table(stage.Sides[side].Scan.Table)
 	// An attached table needs no exception. A listing retires a unit once a file of it changes, gains deletes or has another schema.
 	if table == nil || table.IsOutput() {
-		return slicing.Recipe{}, "it reads the output of another job"
+		return slicing.Recipe{}, "it is an output, which has no slices, and whose parts are not divided by this stage's key"
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -46,6 +46,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -358,7 +359,9 @@ func (g *Group) findHolders() {
 	g.holders = 0
 	for site := range g.held {
 		if p := g.copyAt(site); p != nil && g.stage.view.live.Has(site) {
+			summary := cmp.Or(p.Summary, g.part.Summary) // a site that was sent the part has none
 			g.holders, g.part = g.holders|1<<site, new(*p)
+			g.part.Summary = summary
 		}
 	}
 }

@@ -1,0 +1,42 @@
+package job_test
+
+import (
+	"slices"
+	"testing"
+
+	"braid/internal/base/piece"
+	"braid/internal/decide/job"
+	"braid/internal/decide/order"
+	"braid/internal/decide/place"
+)
+
+// On the short way a part may be reduced, and be at a second site, before the driver has named its runs.
+func TestAStageThatWaitsForValuesIsNotFedBeforeThePlannerHasThem(t *testing.T) {
+	plan := []piece.Stage{stage, lookup}
+	d := job.New(job.Config{
+		Self: "a", Atlas: newConversation().atlas, Small: true, Options: job.Options{Rule: place.Priced}, Holders: map[string][]piece.Site{"t": {"a"}},
+	}, 0)
+	d.Decide(0)
+	d.Planned(plan)
+	memo := d.Decide(0).Orders[0].Memo
+	holding := func(summary string) []order.Holding {
+		return []order.Holding{{Layout: memo.Layouts[0].ID, Run: 7, Parts: []order.HeldPart{{File: piece.File{Size: 9}, Rows: 1, Summary: summary}}}}
+	}
+	mapped := order.Progress{Feed: memo.Feeds[0].ID, Mapped: 1, Batches: 1, Run: 7, Sample: shareOf(1, 1000)}
+	d.Reported("a", order.Report{Progress: []order.Progress{mapped}, Holdings: holding("2027-01-04")})
+	d.Reported("b", order.Report{Holdings: holding("")})
+	for range 3 {
+		out := d.Decide(0)
+		if slices.ContainsFunc(out.Orders, func(o job.Orders) bool { return len(o.Feeds) > 0 }) {
+			t.Fatal("the next stage is fed")
+		}
+		if seen := out.Plan[stage.ID]; seen.Reduced && !slices.Equal(seen.Summaries, []string{"2027-01-04"}) {
+			t.Fatalf("the planner is told the values %q", seen.Summaries)
+		} else if seen.Reduced {
+			return
+		} else if out.Plan != nil {
+			d.Planned(plan)
+		}
+	}
+	t.Error("the planner is not told that the stage is reduced")
+}
