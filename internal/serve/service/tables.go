@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
+	"braid/internal/run/attach"
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
 	"braid/internal/storage/keep"
@@ -177,6 +178,9 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (_ *api.Done, 
 	}
 	if err == nil {
 		awaitPublisher(ctx, s.Ledger, req.Table)
+	}
+	if err == nil && req.Through == nil {
+		attach.ListSealed(ctx, s.Mesh, s.Ledger, req.Table)
 	}
 	return new(api.Done), err
 }
