@@ -210,6 +210,8 @@ func (s Store) Watch(ctx context.Context, prefix string, after int64, each func(
 	changes := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1))
 	for {
 		select {
+		case <-ctx.Done():
+			return false
 		case <-time.After(urgeEvery):
 			if !s.Idle {
 				s.Voters.Urge()

@@ -199,7 +199,7 @@ func TestANodeRefusesLoadsThatCouldHarmATable(t *testing.T) {
 	ctx, b := c.direct("b/0")
 	begun.Load.Site = "b"
 	_, err = b.CommitLoad(ctx, &api.CommitLoadRequest{Load: begun.Load})
-	wantCode(t, "another site's load", err, connect.CodeInvalidArgument)
+	wantCode(t, "another site's load", err, connect.CodeNotFound)
 }
 
 func TestALateCopyOfADropSparesWhatWasLoadedSince(t *testing.T) {
