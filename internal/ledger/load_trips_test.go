@@ -46,11 +46,12 @@ func TestACommandTakesFourWritesToItsSitesLogAndNoRoundOfTheLedger(t *testing.T)
 
 func TestACommitWhoseAnswerIsLostEndsItsCommandOnce(t *testing.T) {
 	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
 	c := f.command(1)
 	begun := c.announceAndBegin("day=2")
 	f.loseNextAnswer(func() {})
 	f.is(c.commitLast(begun), nil)
-	f.same([]int64{f.rows("t"), int64(len(f.loading()))}, []int64{1, 0})
+	f.same([]int{len(f.tail("a").Loads), len(f.loading())}, []int{1, 0})
 }
 
 // Only the notice of success says which folders were searched.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
@@ -41,7 +40,8 @@ func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *vot
 	book.Log = sitelog.New(siteLog.Store(), &book.TableDB)
 	book.Log.InReach = func() bool {
 		sites := m.Sites()
-		return len(sites) == 1 || slices.ContainsFunc(sites, func(s piece.Site) bool { return s != m.Self().Site() && m.Reachable(s) })
+		dark := tabledb.Except(sites, func(s piece.Site) bool { return s == m.Self().Site() || m.Reachable(s) })
+		return 2*len(dark) < len(sites)
 	}
 	return seat, siteLog, nil
 }

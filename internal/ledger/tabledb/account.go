@@ -31,8 +31,8 @@ type account struct {
 	debts   map[string]Debt
 	changed map[string]bool
 	written map[string]int64
-	// failed says that add has recorded a failure.
-	failed bool
+	// failed says that add has recorded a failure, and endsReliance that oweIfDropped has.
+	failed, endsReliance bool
 }
 
 func (a *account) key(loader string) string {
@@ -44,7 +44,7 @@ func (a *account) key(loader string) string {
 func (t *LogTxn) readAccount() (*account, error) {
 	h, err := t.siteView()
 	a := &account{t: t, h: h, site: t.errand.Site(), debts: map[string]Debt{}, changed: map[string]bool{}, written: map[string]int64{}}
-	if err != nil || !t.log.Log.HasFailed {
+	if err != nil || !t.log.Log.mayOwe() {
 		return a, err
 	}
 	m := t.errand.mirrorOf(h.Id)
@@ -59,7 +59,7 @@ func (t *LogTxn) readAccount() (*account, error) {
 		a.debts[r.Value.Loader], a.written[r.Value.Loader] = r.Value, r.Written
 	}
 	a.strikeSettled()
-	return a, nil
+	return a, a.oweIfDropped()
 }
 
 func newDebtMirror(table string) *core.Mirror[Debt] {
@@ -183,7 +183,9 @@ func (a *account) save() bool {
 	}
 	if head := t.log.Log; a.failed {
 		head.HasFailed, head.Failed = true, piece.Position(t.Revision+1)
-		t.GuardAll()
+		if t.GuardAll(); a.endsReliance {
+			head.Relied = Reliance{}
+		}
 		t.PutHead(cmp.Or(t.log.Name, a.h.Name), head)
 	} else if len(a.changed) > 0 {
 		t.GuardHead()
@@ -230,10 +232,16 @@ func (t *LogTxn) OweUnknown(table string, partitions []string, why string) error
 	if err != nil {
 		return err
 	}
-	err = a.add("", unknownIn(partitions).each(func(part OwedPart) OwedPart {
-		part.Why = why
-		return part
-	}))
+	err = a.addUnknown(partitions, why)
 	a.save()
 	return err
 }
+
+func (a *account) addUnknown(partitions []string, why string) error {
+	return a.add("", unknownIn(partitions).each(func(part OwedPart) OwedPart {
+		part.Why = why
+		return part
+	}))
+}
+
+func (h LogHead) mayOwe() bool { return h.HasFailed || h.Relied.Version != 0 }

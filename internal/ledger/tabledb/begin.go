@@ -28,6 +28,9 @@ func (in *Intake) BeginLoad(ctx context.Context, table string, loader piece.Node
 	if v.ID == "" && !errors.Is(err, core.ErrUnavailable) && e.isBehind(ctx) {
 		v, err = e.judge(ctx, loader, offer)
 	}
+	if err == nil && v.compared != nil && (v.compared.dark || e.wasUnanswered) {
+		err = e.noteReliance(ctx, v)
+	}
 	switch {
 	case v.compared != nil && (errors.Is(err, core.ErrInvalid) || err != nil && errors.Is(err, offer.OnlyHeal)):
 		if failed := e.noteRefusal(ctx, v); failed != nil && (errors.Is(failed, core.ErrUnavailable) || ctx.Err() != nil) {
@@ -73,7 +76,7 @@ func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v d
 		return v, err
 	}
 	l, site, now := e.Ledger, e.Site(), h.Latest()
-	offer.Sources, offer.table, offer.types = distinct(offer.Sources), e.table, typesOf(now)
+	offer.Sources, offer.table, offer.types, offer.dark = distinct(offer.Sources), e.table, typesOf(now), !e.InReach()
 	for i, s := range offer.Sources {
 		offer.Sources[i].Fingerprint.Branch = branchOf(s.Path)
 	}
@@ -109,6 +112,12 @@ func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v d
 // choose gives the files to read: those that heal a lost load, or else those that are new.
 func (c *comparison) choose(ctx context.Context, l *Ledger, h History) (begun Loading, heals []LoadPartition, err error) {
 	lost, err := c.findLost(ctx)
+	if err == nil && len(lost) > 0 && c.sieve != nil { // a heal needs all the files of a lost load
+		var whole *comparison
+		if whole, err = c.compareWithAll(ctx, l, h.Latest(), c.site); err == nil {
+			*c = *whole
+		}
+	}
 	if err != nil {
 		return begun, nil, err
 	}
@@ -136,7 +145,7 @@ func (v *decision) plan(h History, loader piece.Node, heals []LoadPartition) err
 	v.Notes = slices.Concat(h.returning(v.Loading), v.Notes, now.changedOptions(c.site, c.Intent))
 	load := Load{ID: v.ID, Site: c.site, Loader: loader, Began: time.Now().UTC(), Partitions: PartitionsOf(v.Sources, nil), Files: digestOf(v.Sources)}
 	load.Run, load.Listed, load.Appended, load.Healed = c.Run, !v.Heals, v.Appended > 0, v.Heals
-	load.Pending = &Pending{Intent: c.Intent, Checked: v.at.version, CheckedAt: v.at.position, Heals: heals, Resumable: c.Resumable}
+	load.Pending = &Pending{Intent: c.Intent, Checked: v.at.version, CheckedAt: v.at.position, Heals: heals, Resumable: c.Resumable, Dark: c.dark}
 	load.Pending.Inherits, load.SharesFolder = c.offersInherited(), sharesFolder(c, now, v.Sources)
 	if v.load = load; v.Heals {
 		return nil

@@ -160,7 +160,9 @@ func (e *errand) confirm(ctx context.Context, s Staged, rivals []piece.Owner) (l
 
 // plain checks a load against the site's view, and gives its record.
 func (t *LogTxn) plain(h History, s Staged) (Load, error) {
-	e, load := t.errand, s.Load
+	e := t.errand
+	s.Load.Appends, s.Load.Unchecked = s.Load.Pending.Append, s.Load.Pending.Dark || !e.InReach()
+	load := s.Load
 	switch gate := t.log.Log.Gate; {
 	case gate.IsShut():
 		return load, errShut
@@ -261,7 +263,9 @@ func (s Staged) checkStillNew(ctx context.Context, l *Ledger, h History, revised
 		return fmt.Errorf("%s was attached while this load ran: table %s %w", at.Location, h.Name, core.ErrChanged)
 	}
 	if since.Loads = p.checked().gainedIn(since, site); len(since.Loads) > 0 {
-		c, err := l.compareWith(ctx, since.Loads, site, Offer{Sources: s.sources, Intent: p.Intent, types: h.types()})
+		offer := Offer{Sources: s.sources, Intent: p.Intent, types: h.types(), dark: s.Load.Unchecked}
+		offer.sieve = sieveOf(offer)
+		c, err := l.compareWith(ctx, since.Loads, site, offer)
 		if err != nil {
 			return unansweredUnlessForged(err)
 		}

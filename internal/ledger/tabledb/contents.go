@@ -36,7 +36,8 @@ type knownContents struct{ sync.Map }
 
 type contentsKey struct {
 	load piece.Owner
-	rows bool // or else it is for their files' contentHashes
+	// Without either, it is for their files' contentHashes. Marks are those of merged_index.go.
+	rows, marks bool
 }
 
 // keepOnly forgets the loads that no longer have a record.
@@ -96,7 +97,7 @@ func (l *Ledger) loadsWithRows(ctx context.Context, loads []Load, sources []Sour
 
 func (l *Ledger) knownHashes(ctx context.Context, load Load, ofRows bool) (hashes []uint64, _ error) {
 	table, _ := ParseLoad(load.ID)
-	known, key := &l.MirrorOf(table).contents, contentsKey{load.ID, ofRows}
+	known, key := &l.MirrorOf(table).contents, contentsKey{load: load.ID, rows: ofRows}
 	if hashes, found := known.Load(key); found {
 		return hashes.([]uint64), nil
 	}

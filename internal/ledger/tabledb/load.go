@@ -67,13 +67,20 @@ type Pending struct {
 	// Inherits says that some of those were inherited from another site.
 	Inherits  bool `cbor:"Inherits,omitempty"`
 	Resumable bool `cbor:"Resumable,omitempty"`
+	// Dark says that its site seemed to be cut off.
+	Dark bool `cbor:"2,keyasint,omitempty"`
 
 	_ struct{} `retired:"Sample,SearchEnded"`
 }
 
 func (l *Ledger) compareWith(ctx context.Context, loads []Load, site piece.Site, offer Offer) (*comparison, error) {
-	loads = slices.DeleteFunc(slices.Clone(loads), Load.IsAttached) // see apartFromAttached
-	loaded, err := l.RelatedFiles(ctx, loads, site, offer)
+	var kept []Load
+	for i := range loads {
+		if load := &loads[i]; !load.IsAttached() && !offer.sieve.passesOver(l, load) { // see apartFromAttached
+			kept = append(kept, *load)
+		}
+	}
+	loaded, err := l.RelatedFiles(ctx, kept, site, offer)
 	switch {
 	case err != nil:
 		return nil, err

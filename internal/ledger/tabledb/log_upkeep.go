@@ -4,6 +4,7 @@ package tabledb
 
 import (
 	"context"
+	"reflect"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,16 +17,30 @@ import (
 const endedKept = 1 << 14
 
 // Tidy lets go of the splits of loads that were interrupted before a time, or before their table was dropped.
-// It also deletes the debts that have been settled, so that none comes back, and the proofs of old commands.
+// It also deletes the debts that have been settled, so that none comes back, a reliance that has proved sound, and the proofs of old commands.
 func (in *Intake) Tidy(ctx context.Context, tableID string, before time.Time) error {
 	e := &errand{Intake: in, id: tableID}
+	var relied Reliance
+	if err := e.read(ctx, func(t *LogTxn) error {
+		relied = t.log.Log.Relied
+		return nil
+	}); err != nil {
+		return err
+	} else if relied.Version != 0 {
+		e.catchUp(ctx)
+	}
 	return e.change(ctx, func(t *LogTxn) error {
 		a, err := t.readAccount()
 		if err != nil {
 			return err
 		}
-		if head := t.log.Log; !a.save() && head.HasFailed && len(a.debts) == 0 {
-			head.HasFailed = false
+		a.save()
+		head := t.log.Log
+		isPaid, hasHeard := head.HasFailed && len(a.debts) == 0, relied.Version != 0 && !e.wasUnanswered && reflect.DeepEqual(relied, head.Relied)
+		if head.HasFailed = head.HasFailed && !isPaid; hasHeard {
+			head.Relied = Reliance{}
+		}
+		if isPaid || hasHeard {
 			t.GuardAll()
 			t.PutHead(t.log.Name, head)
 		}

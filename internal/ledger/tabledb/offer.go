@@ -60,6 +60,10 @@ type Offer struct {
 	types partition.Types
 	// nearby says that equal bytes in other partitions do not matter.
 	nearby bool
+	// sieve, if set, chooses the files of merged loads to compare it with.
+	sieve *sieve
+	// dark says that other sites' lists which this site lacks are passed over. See FindTwins.
+	dark bool
 }
 
 // An Intent is what a loader asks for, apart from its files.
@@ -175,7 +179,8 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 	replaced, budget := offer.types.Set(offer.Replace...), searchedFiles+len(offer.Sources)
 	names, forAlike := lowest(namesOf(offer.Sources)), budget
 	isBeside := func(p Partition) bool { return partitions.Has(p.Name) || replaced.Covers(p.Name) }
-	withBytes, alike := l.searchHistory(ctx, loads, site, offer, isBeside)
+	isSifted := func(load Load) bool { return offer.sieve != nil && load.Members > 0 }
+	withBytes, alike := l.searchHistory(ctx, Except(loads, isSifted), site, offer, isBeside)
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
@@ -186,7 +191,8 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 		sharesName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
 		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sharesName || len(offer.Replace) > 0)
 		switch cost := max(load.Sum().Files, filesPerRead); {
-		case related:
+		case related, isSifted(load):
+			related = true
 		case alike[load.ID] && (beside || here) && forAlike > 0:
 			related, forAlike, budget = true, forAlike-cost, budget-cost
 		case mayBe && cost <= budget:
@@ -197,16 +203,7 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 		}
 	}
 	lists, err := InParallel(ctx, chosen, func(ctx context.Context, load Load) ([]Source, error) {
-		sources, err := l.Sources(ctx, load)
-		switch unread := errors.As(err, new(unreadSources)); {
-		case errors.Is(err, core.ErrForged) && load.Site != site:
-			return nil, nil // jobs fail on it, but it must not stop another site's loads
-		case unread && !essential[load.ID] && offer.Append:
-			return nil, nil // the loader has said what such files would mean
-		case unread && !essential[load.ID]:
-			return nil, fmt.Errorf("%w. If you know that these files are new, give --append", err)
-		}
-		return sources, err
+		return offer.sourcesOf(ctx, l, load, site, essential[load.ID])
 	})
 	if err != nil {
 		return nil, err
@@ -217,6 +214,24 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 	offer.respell(files)
 	markNamesakes(files, site)
 	return files, nil
+}
+
+// sourcesOf reads one of the lists that the offer is compared with. An essential one is of its own site and partitions.
+func (o Offer) sourcesOf(ctx context.Context, l *Ledger, load Load, site piece.Site, essential bool) (sources []Source, err error) {
+	if o.sieve != nil && load.Members > 0 {
+		sources, err = o.sieve.sourcesOf(ctx, l, load)
+	} else {
+		sources, err = l.Sources(ctx, load)
+	}
+	switch unread := errors.As(err, new(unreadSources)); {
+	case errors.Is(err, core.ErrForged) && load.Site != site:
+		return nil, nil // jobs fail on it, but it must not stop another site's loads
+	case unread && !essential && (o.Append || o.dark && !load.knownAt(site)):
+		return nil, nil // the loader has said what such files would mean, or they are looked for later
+	case unread && !essential:
+		return nil, fmt.Errorf("%w. If you know that these files are new, give --append", err)
+	}
+	return sources, err
 }
 
 // searchHistory finds the loads, of any age, that have an offered file's bytes, and those that have its rows. Rows

@@ -77,8 +77,7 @@ type search struct {
 // loadsToCompare is LoadsLike without the site's loads of the offer's partitions that could not change what becomes of a file.
 // It may leave out some that matter in rare cases, which comparison.needsEveryLoad tells of.
 func loadsToCompare(t Table, site piece.Site, offer Offer) []Load {
-	if !isIndexed(t) || len(offer.Replace) > 0 || len(offer.Sources)+len(offer.Present) > mostLookups ||
-		slices.ContainsFunc(typicalLoads(t), func(load Load) bool { return load.inheritedBy(site) }) {
+	if !mayUseIndex(t, site, offer) {
 		return LoadsLike(t, offer)
 	}
 	offer.types = typesOf(t)
@@ -164,11 +163,24 @@ func (s *search) chooses(load *Load, mark uint32) (chosen bool) {
 
 // compareIn compares an offer with a table.
 func (o Offer) compareIn(ctx context.Context, l *Ledger, t Table, site piece.Site) (*comparison, error) {
+	if mayUseIndex(t, site, o) {
+		o.sieve = sieveOf(o)
+	}
 	c, err := l.compareWith(ctx, loadsToCompare(t, site, o), site, o)
 	if err == nil && c.needsEveryLoad() {
-		return l.compareWith(ctx, LoadsLike(t, o), site, o)
+		return o.compareWithAll(ctx, l, t, site)
 	}
 	return c, err
+}
+
+func (o Offer) compareWithAll(ctx context.Context, l *Ledger, t Table, site piece.Site) (*comparison, error) {
+	o.sieve = nil
+	return l.compareWith(ctx, LoadsLike(t, o), site, o)
+}
+
+func mayUseIndex(t Table, site piece.Site, offer Offer) bool {
+	return isIndexed(t) && len(offer.Replace) == 0 && len(offer.Sources)+len(offer.Present) <= mostLookups &&
+		!slices.ContainsFunc(typicalLoads(t), func(load Load) bool { return load.inheritedBy(site) })
 }
 
 // needsEveryLoad reports whether the loads that the index chose may be too few. A file that seems to be a rotated

@@ -121,3 +121,43 @@ func TestALoadIsComparedWithFewOfItsPartitionsLoads(t *testing.T) {
 		}
 	}
 }
+
+func TestASieveGivesTheVerdictThatAllOfTheMergedLoadsFilesGive(t *testing.T) {
+	seed := rand.Uint64()
+	r, sifted := rand.New(rand.NewPCG(seed, 0)), 0
+	for _, values := range []uint64{8, 100, 2000} {
+		var batches [][]Source // the newest first, as their files are
+		compareAll := func(offer Offer, s *sieve) *comparison {
+			var files []*loadedFile
+			for i, sources := range batches {
+				load := Load{ID: piece.Owner(fmt.Sprint("batch-", i)), Site: "a", Partitions: PartitionsOf(sources, nil)}
+				if s != nil {
+					sources = s.sift(load, sources)
+				}
+				files = append(files, filesOf(&load, sources)...)
+			}
+			return compare(offer, "a", files)
+		}
+		for step := range 200 {
+			offer := randomOffer(r, values)
+			c, whole := compareAll(offer, sieveOf(offer)), compareAll(offer, nil)
+			if c.needsEveryLoad() {
+				c = compareAll(offer, nil)
+			}
+			sifted += len(whole.loaded) - len(c.loaded)
+			if got, want := verdict(c), verdict(whole); !slices.Equal(got, want) {
+				t.Fatalf("seed %d, %d values, step %d: got %v, want %v", seed, values, step, got, want)
+			}
+			if step%70 == 0 {
+				batches = slices.Insert(batches, 0, nil)
+			}
+			for i := range offer.Sources {
+				offer.Sources[i].Fingerprint.Member = &Member{ID: piece.Owner(fmt.Sprint("load-", step))}
+			}
+			batches[0] = slices.Concat(offer.Sources, batches[0])
+		}
+	}
+	if sifted == 0 {
+		t.Error("the sieve left no file out")
+	}
+}

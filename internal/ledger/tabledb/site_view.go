@@ -69,6 +69,8 @@ type errand struct {
 	*Intake
 	id, table string
 	published *publication
+	// wasUnanswered says that the ledger's leader did not answer catchUp.
+	wasUnanswered bool
 }
 
 func (in *Intake) about(table string) *errand {
@@ -101,13 +103,13 @@ func (e *errand) readLedger(ctx context.Context, floor int64, byLeader bool) (*p
 
 // catchUp reads the ledger at its leader, if that is in reach. It is for what is rare, and would confuse a user if it were a moment behind.
 func (e *errand) catchUp(ctx context.Context) {
-	if !e.InReach() {
+	if e.wasUnanswered = true; !e.InReach() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPause)
 	defer cancel()
 	if current, err := e.readLedger(ctx, 0, true); err == nil {
-		e.published = current
+		e.published, e.wasUnanswered = current, false
 	}
 }
 

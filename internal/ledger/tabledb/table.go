@@ -124,7 +124,7 @@ type Load struct {
 	SharesFolder bool `cbor:"45,keyasint,omitempty"`
 	// Names has the lowest few hashes of its files' names, once it is committed.
 	Names []uint32 `cbor:"Names,omitempty"`
-	// Run is the command that began it, while it is open.
+	// Run is the command that began it, while it is open. Appends stays while its site's log has it.
 	Run
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:"First,omitempty"`
@@ -153,6 +153,8 @@ type Load struct {
 	// against, and the bytes of Sources if those are no file.
 	Judged  int64  `cbor:"401,keyasint,omitempty"`
 	Listing []byte `cbor:"402,keyasint,omitempty"`
+	// Unchecked is too. It says that its files may not have been compared with all of that version's.
+	Unchecked bool `cbor:"403,keyasint,omitempty"`
 
 	_ struct{} `retired:"Arguments,Asked,ByContent,ByName,ByPath,Count,DelayedUntil,Disks,Folders,Landmarks,Likeness,Places,Roots,Searched,Signs,Supersedes"`
 

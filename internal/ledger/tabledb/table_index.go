@@ -73,7 +73,7 @@ func (b *indexBuilder) extend(loads []Load) {
 		if load.IsAttached() {
 			add(attachedMark)
 		}
-		if len(load.Marks) >= mostMarks {
+		if len(load.Marks) >= mostMarks || load.Members > 0 {
 			add(sampledMark)
 		}
 		arrivals := Unfolded(loads[place : place+1])

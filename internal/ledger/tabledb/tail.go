@@ -26,6 +26,9 @@ type LogHead struct {
 	// HasFailed says that the log may have debts. Failed is where one last began or grew.
 	HasFailed bool           `cbor:"3,keyasint,omitempty"`
 	Failed    piece.Position `cbor:"4,keyasint,omitempty"`
+	// Relied and Compared are for the checks of afterwards.go. Compared is how far the last one that found something has gone.
+	Relied   Reliance       `cbor:"20,keyasint,omitzero"`
+	Compared piece.Position `cbor:"21,keyasint,omitempty"`
 }
 
 // A Gate says whether a site may confirm loads of a table by itself.
@@ -95,7 +98,7 @@ func (l Load) ForLedger() (Load, []clientv3.Op) {
 	if len(l.Listing) > 0 {
 		blobs = SourceDraft{l.Sources, l.ID, l.Listing}.Writes()
 	}
-	l.Listing, l.Judged = nil, 0
+	l.Listing, l.Judged, l.Unchecked, l.Appends = nil, 0, false, false
 	return l, blobs
 }
 
@@ -190,7 +193,7 @@ func (in *Intake) Change(ctx context.Context, tableID string, change func(*LogTx
 func (t *LogTxn) Tail() (Tail, error) {
 	h := t.log
 	tail := Tail{ID: h.Id, Name: h.Name, Position: piece.Position(t.Revision), Changed: piece.Position(h.Version), LogHead: h.Log, Loads: slices.Clip(h.Committed), Open: h.open}
-	if !h.Log.HasFailed {
+	if !h.Log.mayOwe() {
 		return tail, nil
 	}
 	a, err := t.readAccount()

@@ -35,6 +35,8 @@ type worker struct {
 	// marks has the grant as it was first seen with each position, the oldest first.
 	marks   []mark
 	trimmed time.Time
+	// compared is how far the published loads have been compared with other sites'.
+	compared piece.Position
 }
 
 type mark struct {
@@ -91,6 +93,9 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	w.batcher.see(s)
+	if w.compared, err = w.Ledger.Log.FindTwins(ctx, s.Tail, s.Table, w.compared); err != nil {
+		return 0, err
+	}
 	return lookEvery, w.trim(ctx, s)
 }
 

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"braid/api"
@@ -13,6 +15,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
+	"braid/internal/mesh"
 	"braid/internal/plan"
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
@@ -25,7 +28,7 @@ const surveyFor = 30 * time.Second
 func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsResponse, error) {
 	reading, cancel := patiently(ctx)
 	defer cancel()
-	publishOwn(reading, s.Ledger, req.Table)
+	publishEverywhere(reading, s.Mesh, s.Ledger, tabledb.TableID(req.Table))
 	table, err := s.Ledger.Table(reading, req.Table)
 	if err := cmp.Or(checkPartition(req.Partition), err); err != nil {
 		return nil, err
@@ -66,11 +69,34 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 	return res, err
 }
 
-// publishOwn has a listing show what a busy site has just loaded, if the ledger takes that soon.
-func publishOwn(ctx context.Context, l *ledger.Ledger, table string) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+const publishMethod = "service.Publish"
+
+// publishEverywhere has a listing show what busy sites have just loaded into a table, or into any if its id is empty.
+// It waits only briefly, and not at all for a site that is dark.
+func publishEverywhere(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger, tableID string) {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	_ = l.Log.Publisher.Flush(ctx, tabledb.TableID(table))
+	var asking sync.WaitGroup
+	for _, site := range m.Sites() {
+		if site == m.Self().Site() {
+			asking.Go(func() { _ = publishHere(ctx, l, tableID) })
+		} else if m.Reachable(site) {
+			asking.Go(func() { _, _ = mesh.CallLead[string, struct{}](ctx, m, site, publishMethod, tableID) })
+		}
+	}
+	asking.Wait()
+}
+
+func publishHere(ctx context.Context, l *ledger.Ledger, tableID string) error {
+	changed, _, err := l.Log.Changes(ctx)
+	if err != nil {
+		return err
+	}
+	tables := tabledb.Except(slices.Collect(maps.Keys(changed)), func(id string) bool { return id != cmp.Or(tableID, id) })
+	_, err = tabledb.InParallel(ctx, tables, func(ctx context.Context, id string) (none struct{}, _ error) {
+		return none, l.Log.Publisher.Flush(ctx, id)
+	})
+	return err
 }
 
 // asLoaded puts in the place of each merged load those that users made. One that the selection names is listed as it is.

@@ -103,6 +103,9 @@ func Register(config Config) Binder {
 	s.reader = load.NewReader(s.Mesh, s.Store, s.Pool, s.Places)
 	mesh.Serve(s.Mesh, readFilesMethod, s.readFilesHere)
 	serveCatchUp(s.Mesh, s.Ledger)
+	mesh.Serve(s.Mesh, publishMethod, func(ctx context.Context, tableID *string) (*struct{}, error) {
+		return new(struct{}), publishHere(ctx, s.Ledger, *tableID)
+	})
 	if err := checkProcedures(procedures); err != nil {
 		panic(err) // it depends on nothing but the code
 	}

@@ -25,6 +25,8 @@ func (s *Service) Tables(ctx context.Context, req *api.TablesRequest) (*api.Tabl
 	unheard, err := bringUpToDate(ctx, s.Ledger, req.UpToDate)
 	if err != nil {
 		return nil, err
+	} else if req.UpToDate == "" {
+		publishEverywhere(ctx, s.Mesh, s.Ledger, "")
 	}
 	tables, err := s.Ledger.Tables(ctx)
 	if err != nil {
