@@ -26,16 +26,31 @@ func (s Standing) IsBusy(now time.Time) bool {
 	return n >= busyLoads && now.Sub(s.Tail.Loads[n-busyLoads].Committed) < PublishedWithin
 }
 
-// IsDue reports whether something should be published at once. A job's gate goes by which partitions each site has.
+// IsDue reports whether something should be published at once. A job's gate goes by which partitions each site has, and by its watermark.
 func (s Standing) IsDue(now time.Time) bool {
 	loads := s.Unpublished()
 	if s.HasNews() || len(loads) > 0 && !s.IsBusy(now) {
 		return true
 	}
+	for i := max(1, len(s.Tail.Loads)-len(loads)); i < len(s.Tail.Loads) && s.Table.Watermark.ByRows; i++ {
+		if s.Table.Watermark.PassesAnHour(&s.Tail.Loads[i-1], &s.Tail.Loads[i]) {
+			return true
+		}
+	}
 	isNew := tabledb.NewAt(s.Table, s.Grant.Site)
 	return slices.ContainsFunc(loads, func(load tabledb.Load) bool {
 		return !load.MayMerge() || slices.ContainsFunc(load.Partitions, isNew)
 	})
+}
+
+// Lull is for how long a busy site must have had no load for its loads to seem at an end. At a steady rate that happens to one gap in 3,000.
+func (s Standing) Lull() time.Duration {
+	const gaps = 8
+	recent := s.Tail.Loads[max(0, len(s.Tail.Loads)-busyLoads):]
+	if len(recent) < 2 {
+		return time.Second
+	}
+	return max(time.Second, gaps*recent[len(recent)-1].Committed.Sub(recent[0].Committed)/time.Duration(len(recent)-1))
 }
 
 // AwaitDue gives the lead a moment to publish what is due, so that a script's next command finds it in the ledger.

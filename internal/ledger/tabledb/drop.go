@@ -251,6 +251,7 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 	h = t.Lose(h, s, lost, func(seal Seal) bool { return s.names(seal) && (current || len(t.Writes) > 0) })
 	h.Head = h.WithDroppedRows(slices.Concat(slices.Collect(maps.Values(lost))...))
 	if load, found := h.answering(s.Load); found && len(t.Writes) > 0 {
+		h.Head = h.owingMembers(load, lost)
 		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{s.Load, load.Origin(), load.Marks})
 	}
 	whole, attached := s == Selection{}, len(h.Attachments)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,7 @@ type FoldedTime struct {
 	Column string   `cbor:"1,keyasint"`
 	Min    string   `cbor:"2,keyasint"`
 	Max    string   `cbor:"3,keyasint"`
+	Second string   `cbor:"4,keyasint"`
 }
 
 func foldedOf(load Load, columns []piece.Column) FoldedLoad {
@@ -53,7 +55,7 @@ func foldedOf(load Load, columns []piece.Column) FoldedLoad {
 	for _, s := range load.Stats {
 		isTime := func(c piece.Column) bool { return c.Name == s.Column && piece.IsTimeType(c.Type) }
 		if !s.Inexact && s.Nulls < load.Splits.Rows && slices.ContainsFunc(columns, isTime) {
-			f.Times = append(f.Times, FoldedTime{Column: s.Column, Min: s.Min, Max: s.Max})
+			f.Times = append(f.Times, FoldedTime{Column: s.Column, Min: s.Min, Max: s.Max, Second: s.Second})
 		}
 	}
 	return f
@@ -93,12 +95,12 @@ func (f FoldedLoad) within(fold Load) Load {
 			load.Partitions = append(load.Partitions, p)
 		}
 	}
-	if len(f.Times) > 0 {
+	if load.isWholeUnit = isWhole(&fold); len(f.Times) > 0 {
 		load.Stats = slices.Clone(fold.Stats)
 	}
 	for _, bounds := range f.Times {
 		if i := slices.IndexFunc(load.Stats, func(s piece.Stats) bool { return s.Column == bounds.Column && !s.Inexact }); i >= 0 {
-			load.Stats[i].Min, load.Stats[i].Max, load.Stats[i].Second = bounds.Min, bounds.Max, ""
+			load.Stats[i].Min, load.Stats[i].Max, load.Stats[i].Second = bounds.Min, bounds.Max, bounds.Second
 		}
 	}
 	return load
@@ -134,6 +136,15 @@ func (m Merges) Holder(ctx context.Context, t Table, member piece.Owner) (_ Load
 		unread = cmp.Or(unread, err)
 	}
 	return Load{}, false, unread
+}
+
+// owingMembers has jobs wait after the drop of a whole batch or fold, as when its splits are lost. Its files lie with many
+// loaders, and the first that loads again must not pass for all of them.
+func (h Head) owingMembers(dropped Load, lost Losses) Head {
+	if names := Brief(slices.Concat(slices.Collect(maps.Values(lost))...)); dropped.Members > 1 && len(names) > 0 {
+		h.FailedLoads = append(slices.Clip(h.FailedLoads), FailedLoad{Site: dropped.Site, Partitions: names, Since: h.Version + 1})
+	}
+	return h
 }
 
 // refuseFolded stops the drop of a load whose record has been ended by a fold, and not by an earlier try.

@@ -164,6 +164,10 @@ func (c *comparison) healableAlone(repairs []*repair) map[LoadPartition]bool {
 
 // howToGiveUp advises a replacement only if that would take out just the lost rows.
 func (c *comparison) howToGiveUp(r *repair, t Table) string {
+	if r.load.Members > 1 {
+		return fmt.Sprintf("it was merged from %d loads, so `%s`, have each loader load its files again, and then run `%s`",
+			r.load.Members, DropCommand(c.table, r.unit), ForgoCommand(c.table, "", r.unit.Partition))
+	}
 	if own := t.within(c.site, r.unit.Partition); len(own) != 1 || own[0].ID != r.unit.Load {
 		return fmt.Sprintf("`%s`, and load what is left of them", DropCommand(c.table, r.unit))
 	}

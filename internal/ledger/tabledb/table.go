@@ -162,6 +162,8 @@ type Load struct {
 	key    string        // where the ledger has it
 	Parts  []piece.Split `cbor:"-" json:"-"` // if it stands for a site's share of an output or a SQL table; see AddPart
 
+	// isWholeUnit says that Unfolded has made it of a fold which still has all its rows.
+	isWholeUnit bool
 	// only has, by partition, the rows that Divided has left it.
 	only             map[string][]piece.RowRange
 	withheld         int   // of its Stats

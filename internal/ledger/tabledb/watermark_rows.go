@@ -44,8 +44,9 @@ func WatermarksOf(t Table) (w await.Watermarks) {
 	column, _ := watermarkColumn(t)
 	w.Column, w.Lateness = t.Watermark.Column, t.Watermark.Lateness
 	byOrigin, dates := map[piece.Site][]*Load{}, watermarkDates(t)
-	for i := range t.Loads {
-		byOrigin[t.Loads[i].Origin()] = append(byOrigin[t.Loads[i].Origin()], &t.Loads[i])
+	loads := Unfolded(t.Loads)
+	for i := range loads {
+		byOrigin[loads[i].Origin()] = append(byOrigin[loads[i].Origin()], &loads[i])
 	}
 	for _, site := range feedersOf(t, byOrigin) {
 		stream := await.Stream{
@@ -176,7 +177,14 @@ func leadsOf(loads []*Load, column string, dates period.Columns) (leads []time.D
 	return leads
 }
 
-func isWhole(load *Load) bool { return load.Sum().Rows >= load.Splits.Rows }
+func isWhole(load *Load) bool { return load.isWholeUnit || load.Sum().Rows >= load.Splits.Rows }
+
+// PassesAnHour reports whether a load's rows would take its site's watermark into a later hour than those of the load before it.
+func (w Watermark) PassesAnHour(before, load *Load) bool {
+	was, _ := timeOfBound(statsOf(before, w.Column).Max)
+	now, known := timeOfBound(statsOf(load, w.Column).Max)
+	return w.ByRows && known && now.Add(-w.Lateness).Truncate(time.Hour).After(was.Add(-w.Lateness))
+}
 
 func statsOf(load *Load, column string) piece.Stats {
 	for _, s := range load.Stats {

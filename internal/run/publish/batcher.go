@@ -25,9 +25,10 @@ const (
 type batcher struct {
 	term *term
 	// begun is the last position that it has begun to merge, and done the last that it has merged or failed to.
-	begun   piece.Position
-	done    atomic.Int64
-	waiting spell[piece.Position]
+	begun piece.Position
+	done  atomic.Int64
+	// waiting is of the first load that it has yet to merge, and idle of the last.
+	waiting, idle spell[piece.Position]
 }
 
 // isDone reports whether loads that have waited so long should be published, merged or not.
@@ -37,11 +38,13 @@ func (b *batcher) isDone(s sitelog.Standing, waited time.Duration) bool {
 
 // see begins to merge the loads that have waited long enough, unless it is still merging earlier ones.
 func (b *batcher) see(s sitelog.Standing) {
-	loads, first := s.Tail.After(max(b.begun, s.Grant.Published)), piece.Position(0)
+	var first, last piece.Position
+	loads := s.Tail.After(max(b.begun, s.Grant.Published))
 	if len(loads) > 0 {
-		first = loads[0].Positions.First
+		first, last = loads[0].Positions.First, loads[len(loads)-1].Positions.Last
 	}
-	isDue := b.waiting.see(first) >= sitelog.PublishedWithin || len(loads) >= mostMembers
+	waited, idled := b.waiting.see(first), b.idle.see(last)
+	isDue := waited >= sitelog.PublishedWithin || idled >= s.Lull() || len(loads) >= mostMembers
 	if !isDue || piece.Position(b.done.Load()) < b.begun {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
+	"braid/internal/decide/await"
 	"braid/internal/lab/tier"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
@@ -61,6 +62,13 @@ func (c cluster) answering(sites ...*ledger.Ledger) {
 	}
 }
 
+func keepSplits(_ context.Context, _ piece.Owner, _ []piece.Column, rows []tabledb.Stretch) (splits []piece.Split, _ error) {
+	for _, r := range rows {
+		splits = append(splits, r.Split)
+	}
+	return splits, nil
+}
+
 // leading runs a site's publisher. Its batches keep their members' splits.
 func (c cluster) leading(site *ledger.Ledger) {
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -68,12 +76,7 @@ func (c cluster) leading(site *ledger.Ledger) {
 	c.t.Cleanup(func() { cancel(); <-done })
 	go func() {
 		defer close(done)
-		publish.Config{Ledger: site, Splice: func(_ context.Context, _ piece.Owner, _ []piece.Column, rows []tabledb.Stretch) (splits []piece.Split, _ error) {
-			for _, r := range rows {
-				splits = append(splits, r.Split)
-			}
-			return splits, nil
-		}}.Run(ctx)
+		publish.Config{Ledger: site, Splice: keepSplits}.Run(ctx)
 	}()
 }
 
@@ -348,4 +351,41 @@ func TestTheLeadSettlesALoadWhoseNodeDiedWithTheGateShut(t *testing.T) {
 			c.same(c.published(), 3)
 		})
 	}
+}
+
+func (c cluster) batchAtB(files ...string) tabledb.Load {
+	for _, file := range files {
+		c.load(c.b, file, "day=2027-01-04")
+	}
+	s := ok(c.b.Log.Publishing.Read(c.ctx, id))
+	ok(0, c.b.Log.Batches().Make(c.ctx, keepSplits, s.Table, s.Unpublished()))
+	ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
+	loads := c.table().Loads
+	return loads[len(loads)-1]
+}
+
+func TestABatchCountsAsItsMembersDeliveries(t *testing.T) {
+	c := newCluster(t)
+	c.same(c.batchAtB("x", "y", "z", "w").Partitions[0].Deliveries, await.ManyDeliveries)
+}
+
+func TestJobsWaitAfterAWholeBatchIsDroppedUntilThatIsForgone(t *testing.T) {
+	c := newCluster(t)
+	c.answering(c.a, c.b)
+	ok(c.drop(tabledb.Selection{Load: c.batchAtB("x", "y").ID}))
+	c.load(c.b, "x", "day=2027-01-04")
+	ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
+	c.same(c.table().Failures("b")[0].Partitions, "[day=2027-01-04]")
+	ok(0, c.b.Log.Forgo(c.ctx, "t", tabledb.Waiver{}))
+	c.same(len(c.table().Failures("b")), 0)
+}
+
+func TestABusySitesLastLoadsDoNotWaitForTheMinuteToEnd(t *testing.T) {
+	c := newCluster(t)
+	for i := range 30 {
+		c.load(c.b, fmt.Sprint(i), "day=1")
+	}
+	c.leading(c.b)
+	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 2 })
+	c.same([]any{c.table().Loads[2].Members, ok(c.b.Log.Publishing.Read(c.ctx, id)).IsBusy(time.Now())}, []any{30, true})
 }

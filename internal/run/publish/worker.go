@@ -13,7 +13,7 @@ import (
 
 const (
 	// lookEvery is for a table that has something left to publish, to trim or to end.
-	lookEvery  = 2 * time.Second
+	lookEvery  = time.Second
 	retryAfter = time.Second
 	// busyRest lets one look serve many writes of a busy log.
 	busyRest = 50 * time.Millisecond
