@@ -13,7 +13,7 @@ import (
 
 const (
 	// lookEvery is for a table that has something left to publish, to trim or to end.
-	lookEvery  = 2 * time.Second
+	lookEvery  = time.Second
 	retryAfter = time.Second
 	// busyRest lets one look serve many writes of a busy log.
 	busyRest = 50 * time.Millisecond
@@ -35,6 +35,8 @@ type worker struct {
 	// marks has the grant as it was first seen with each position, the oldest first.
 	marks   []mark
 	trimmed time.Time
+	// compared is how far the published loads have been compared with other sites'.
+	compared piece.Position
 }
 
 type mark struct {
@@ -91,6 +93,9 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	w.batcher.see(s)
+	if w.compared, err = w.Ledger.Log.FindTwins(ctx, s.Tail, s.Table, w.compared); err != nil {
+		return 0, err
+	}
 	return lookEvery, w.trim(ctx, s)
 }
 
