@@ -180,7 +180,7 @@ class Lab:
                 "node"
                 if process.parent == self.process.pid
                 else "ledger"
-                if re.search("ledger|voter", line)
+                if re.search("ledger|voter|site-log", line)
                 else "child"
             )
             usage.cpu_s[kind] += process.cpu_s
