@@ -14,33 +14,32 @@ from trial import BRAID, eventually, verdict
 
 
 def play(hours):
-    with plain("a/1", "a/2", "a/3") as c:
+    with plain("b/1", "c/1", "a/1", "a/2", "a/3") as c:
         def put(folder, source):
             (day := c.root / folder / "day=2027-01-04").mkdir(parents=True, exist_ok=True)
             (day / f"{source}.csv").write_text(f"source,kg\n{source},1\n")
             return day
 
-        def kept():
-            return list((c.folder("a/1") / "data/outbox").glob("load-*.[0-9]"))
+        def is_announced():
+            return any(b"/rerun/" in path.read_bytes() for path in (c.folder("a/1") / "data/site-log").rglob("*.wal"))
 
         program = with_clock(c, hours / 24)
         (c.root / "first.yaml").write_text(re.sub(r"127\.0\.0\.1:\d+", c.nodes["a/1"], (c.root / "a.yaml").read_text()))
         c.stop("a/1")
         c.start("a/1", program)
         c.must("load", "scans", put("logs", "first"), site="first", limit=240)
-        eventually(lambda: not kept() and "3 of 3 voters" in c.run("doctor", "--skip-jobs")[1], "a/1 voted again")
-        c.stop("a/2", "a/3")
+        eventually(lambda: "3 of 3 voters" in c.run("doctor", "--skip-jobs")[1], "a/1 voted again")
+        c.stop("b/1", "c/1")
         words = [BRAID, "load", "scans", "--replace", put("rerun", "slow"), "--patience", "15m", "--profile", c.root / "first.yaml"]
         slow = subprocess.Popen(words, start_new_session=True)
         try:
-            eventually(kept, "the node kept the announcement")
+            eventually(is_announced, "the site's log had the announcement")
             os.killpg(slow.pid, signal.SIGSTOP)
             c.stop("a/1")
-            c.start("a/2")
-            c.start("a/3")
+            c.start("b/1")
+            c.start("c/1")
             c.must("load", "scans", put("logs", "confirmed"), "--patience", "3m", site="a", limit=240)
             c.start("a/1", program)
-            eventually(lambda: not kept(), "the ledger had the announcement")
             os.killpg(slow.pid, signal.SIGCONT)
             assert slow.wait(timeout=240) in (0, 3)
         finally:

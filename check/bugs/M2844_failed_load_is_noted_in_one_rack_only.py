@@ -23,7 +23,7 @@ with plain("b/1", "c/1", *SMALL, *LARGE) as c:
         c.load("a", table, [1], DAY)
     c.settle()
     (late := c.root / "late" / DAY).mkdir(parents=True)
-    (late / "evening.csv").write_text("k\n100\n")
+    (late / "evening.csv").write_text("k,note\n100,x\n")  # a new column needs the ledger
 
     c.stop("b/1", "c/1")
     for table, node in ("control", "a/4"), ("scans", "a/1"):

@@ -1,18 +1,18 @@
-"""While all three nodes that keep a failed load's notice are down, jobs on that table wait (docs/waiting.md).
+"""While the nodes that have recorded a failed load are down, jobs on that table wait (docs/waiting.md).
 
-The site's fourth node is being restarted when a load fails. It is then up beside the three keepers, while the control's load fails. Then those three go down.
+The site's fourth node is being restarted when a load fails. It is then up beside the other three, while the control's load fails. Then those three go down.
 """
 import re
 
 from plain import plain
-from trial import eventually, files_under, verdict
+from trial import eventually, verdict
 
 DAY = "day=2024-01-04"
 
 with plain("b/1", "c/1", "a/4", "a/1", "a/2") as c:
-    def fail_load(table, node, day=DAY):
-        (late := c.root / "late" / table / day).mkdir(parents=True)
-        (late / "evening.csv").write_text("k\n100\n")
+    def fail_load(table, node):
+        (late := c.root / "late" / table / DAY).mkdir(parents=True)
+        (late / "evening.csv").write_text("k,note\n100,x\n")  # a new column needs the ledger
         (profile := c.root / "loader.yaml").touch(0o600)
         profile.write_text(re.sub(r"127\.0\.0\.1:\d+", c.nodes[node], (c.root / "a.yaml").read_text()))
         code, _, told = c.run("load", table, late, "--patience", "5s", site="loader", limit=180)
@@ -38,14 +38,12 @@ with plain("b/1", "c/1", "a/4", "a/1", "a/2") as c:
     c.stop("b/1", "c/1")
     assert "could not be recorded" not in fail_load("scans", "a/1")[1]
     c.start("a/4")
-    days = (f"day=2024-02-{n:02}" for n in range(1, 29))
     fail_load("control", "a/1")
-    eventually(lambda: fail_load("control", "a/1", next(days)) and files_under(c.folder("a/4") / "data", "pointer-*"), "a/4 heard of a failed load")
     c.stop("a/1", "a/2", "a/3")
     start("b/1", "c/1")
     eventually(lambda: re.search(r"a/4\s+up", c.run("nodes", site="b")[1]), "b saw a/4")
     seen, control = total("scans"), total("control")
     assert control[0] != 0, control
-    c.start("a/1")
-    eventually(lambda: "gave up a load" in c.run("sql", "--allow-partial", "FROM scans WHERE day = '2024-01-04'", site="b")[2], "a keeper reported the failed load")
-    verdict(seen[0] != 0, f"with its three keepers down, the job, whose sum should be 101, gave {seen}")
+    start("a/1", "a/2", "a/3")
+    eventually(lambda: "gave up a load" in c.run("sql", "--allow-partial", "FROM scans WHERE day = '2024-01-04'", site="b")[2], "the site reported the failed load")
+    verdict(seen[0] != 0, f"with three of its nodes down, the job, whose sum should be 101, gave {seen}")

@@ -1,6 +1,6 @@
 """A failed load holds jobs, also if its site could not reach the ledger (docs/waiting.md), and a node then loses its disk.
 
-This is M3190 at a site of three nodes, where all keep the notice and none has a pointer. Two stay down, and the third returns with an empty disk.
+This is M3190 at a site of three nodes, which all record the failure. Two stay down, and the third returns with an empty disk.
 In the control it returns with its disk.
 """
 import re
@@ -17,7 +17,7 @@ with plain("b/1", "c/1", *SITE) as c:
         c.load("a", table, [0], "day=2024-01-03")
         c.must("declare", table, "--irregular")
     (late := c.root / "late" / DAY).mkdir(parents=True)
-    (late / "evening.csv").write_text("k\n100\n")
+    (late / "evening.csv").write_text("k,note\n100,x\n")  # a new column needs the ledger
 
     def fail_and_cut(table, empty):
         c.stop("b/1", "c/1")
@@ -30,18 +30,17 @@ with plain("b/1", "c/1", *SITE) as c:
             c.start(node)
         eventually(lambda: re.search(r"a/3\s+up", c.run("nodes", site="b")[1]), "a/3 was up")
 
-    def await_report(table):
+    def job_while_two_are_down(table, empty):
+        fail_and_cut(table, empty)
         query = f"FROM {table} WHERE day = '2024-01-04'"
-        eventually(lambda: "gave up a load" in c.run("sql", "--allow-partial", query, site="b")[2], "a keeper reported the failed load")
+        seen = c.run("sql", "--deadline", "60s", "--format", "csv", f"SELECT sum(k) {query}", site="b", limit=240)
+        assert seen[0] == 0 or "the deadline passed" in seen[2], seen
+        for node in "a/1", "a/2":
+            c.start(node)
+        eventually(lambda: "gave up a load" in c.run("sql", "--allow-partial", query, site="b")[2], "the site reported the failed load")
+        return seen
 
-    fail_and_cut("control", empty=False)
-    await_report("control")
-    for node in "a/1", "a/2":
-        c.start(node)
+    assert (control := job_while_two_are_down("control", empty=False))[0] != 0, control
     c.settle()
-    fail_and_cut("scans", empty=True)
-    seen = c.run("sql", "--deadline", "60s", "--format", "csv", "SELECT sum(k) FROM scans WHERE day = '2024-01-04'", site="b", limit=240)
-    assert seen[0] == 0 or "the deadline passed" in seen[2], seen
-    c.start("a/1")
-    await_report("scans")
-    verdict(seen[0] != 0, f"with two keepers down and the site's last node emptied, the job, whose sum should be 101, gave {seen}")
+    seen = job_while_two_are_down("scans", empty=True)
+    verdict(seen[0] != 0, f"with two nodes down and the site's last one emptied, the job, whose sum should be 101, gave {seen}")

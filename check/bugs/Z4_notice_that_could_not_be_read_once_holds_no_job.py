@@ -1,7 +1,7 @@
 """A job is never finished while a site's input is missing (promises 4 and 38b), and passing storage faults lose nothing (84).
 
-A load fails at a site while the ledger is out of reach, so its notice is kept in the node's outbox. The node restarts, and just then that file gives EIO.
-No byte changes, and it reads well a moment later. A query on that day should wait. The control restarts without the fault.
+A load fails at a site while the ledger is out of reach, so only the site's log has its debt. The node restarts, and just then that log's files give EIO.
+No byte changes, and they read well a moment later. A query on that day should wait. The control restarts without the fault.
 """
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,10 +18,10 @@ def play(fault):
             c.load(site, "t", [k], "day=2027-01-04")
         c.stop("b/1", "c/1")
         (path := c.root / "late" / "day=2027-01-04" / "more.csv").parent.mkdir(parents=True)
-        path.write_text("k\n1000\n")
+        path.write_text("k,note\n1000,x\n")  # a new column needs the ledger
         assert c.run("load", "t", path.parents[1], "--patience", "3s", site="a")[0] not in (0, None)
         c.stop("a/1")
-        notices = list((c.folder("a/1") / "data/outbox").glob("load-*"))
+        notices = [path for name in ("db", "*.wal") for path in (c.folder("a/1") / "data/site-log").rglob(name)]
         assert notices
 
         if fault:

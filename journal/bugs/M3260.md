@@ -1,7 +1,7 @@
 # M3260: A node that was down when a load failed is never told of it, and later says that no load has failed
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## Who found it
 
@@ -22,14 +22,10 @@ By hand, a notice that began with one keeper got its other two copies later, and
 Only `Outbox.Keep` (storage/outbox/outbox.go) calls `point`, once, for the nodes that are live then, and only if the notice has three copies at once. `spread` makes up copies, but sends no pointers.
 By reading, a node that joins later, or whose disk is replaced, has none either.
 
-## The proposed fix
+## The fix
 
-While a notice is kept, send its pointer again to each node that comes up, and after `spread` has added a keeper.
-Only the first keeper knows the others, and only until it restarts. So it may be simpler to pull: each node asks its site's nodes for `outbox.List` when it starts, and stores a pointer to those that name a table.
+The outbox is gone. A failure is a write to [the site's log](../site-ingest.md), and a site answers a job only through that log's leader. So a node that has missed the write, or has lost its disk, cannot answer for its site.
 
-## Why it is open
+## The test
 
-No fix has been tried, for lack of time. The fix of [M3261](M3261.md) does not touch it, since the fourth node never has a pointer.
-Sending the pointer again would help only until the first keeper restarts. A pulled pointer must not name fewer keepers than the notice has, or it could hold jobs for a node that died after the delivery.
-
-The bug itself is no race. It is marked as one because its script shows it only if the job finishes before a deadline, which a slow machine can miss.
+The reproduction's failing load now brings a new column, since a plain load no longer needs the ledger.

@@ -1,7 +1,7 @@
 # M3266: At a site of three nodes, one that returns with an empty disk says after 30 s that no load has failed, and jobs finish without its rows
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## Who found it
 
@@ -21,14 +21,10 @@ A failed load holds every job that may read its partitions (docs/waiting.md). A 
 
 The fix of M3190 rests on pointers, and here no node has one. In `askNodes` (storage/outbox/outbox.go), a node waits for unseen neighbours only during `restartWithin`, even if its folder is new.
 
-## The proposed fix
+## The fix
 
-Mark a new outbox folder at a node that is not its site's first, as [M3261](M3261.md) proposes. Such a node does not count in `answered`, and does not answer for its site alone,
-until it has heard from all but fewer than two of the site's nodes that are not removed. It then holds jobs only at a site that has lost one disk and lacks two more nodes.
+The outbox is gone. A failure is a write to [the site's log](../site-ingest.md), and a site answers a job only through that log's leader. So a node that has missed the write, or has lost its disk, cannot answer for its site.
 
-## Why it is open
+## The test
 
-No fix has been tried, for lack of time. The fix of [M3261](M3261.md) lets a node tell that it has not caught up, but uses that only for pointers.
-Using it in `askNodes` would hold the jobs of every table. A node that has just been upgraded, or has just joined, looks like one with a new disk, so a small site with two nodes down would then answer no job until they return or are removed.
-
-The bug itself is no race. It is marked as one because its script shows it only if the job finishes before a deadline, which a slow machine can miss.
+The reproduction's failing load now brings a new column, since a plain load no longer needs the ledger.

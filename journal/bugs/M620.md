@@ -17,7 +17,7 @@ No fix is possible for the job. Nothing has left the machine, so to the rest of 
 
 ## The test
 
-`check/bugs/testdata/internal/storage/outbox/bug_M620_test.go` is expected to fail.
+`check/bugs/M620_load_that_fails_on_a_lone_machine_holds_no_job.py` is expected to show it. Since [the site's log](../site-ingest.md) replaced the outbox, such a node records nothing, and the loader says that.
 
 ## How it was closed
 
