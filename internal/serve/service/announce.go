@@ -50,7 +50,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 // checkAnnouncedName refuses a name that no load may have. If the ledger does not answer, the notice is recorded all the same,
 // since the command will then fail, and must owe its files. So is one whose load will be refused for the name's spelling.
 func checkAnnouncedName(ctx context.Context, s *Service, req *api.AnnounceLoadRequest) error {
-	if !s.Ledger.Log.InReach() {
+	if req.Stage == api.LoadStage_FOUND || req.Stage == api.LoadStage_LOADED || !s.Ledger.Log.InReach() { // a command begins with neither
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, announcePatience)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/internal/base/piece"
@@ -18,7 +19,10 @@ import (
 // It is only advice, so a ledger that cannot be read gives none.
 func dateNotes(ctx context.Context, l *ledger.Ledger, name string, site piece.Site, adding []tabledb.Source) []string {
 	added := tabledb.Load{Site: site, Partitions: each(adding, func(s tabledb.Source) tabledb.Partition { return tabledb.Partition{Name: s.Partition} })}
-	if len(adding) > 0 && driver.UndeclaredDate(tabledb.Table{Loads: []tabledb.Load{added}}, time.Now()) == "" {
+	hasSeveral := slices.ContainsFunc(adding, func(s tabledb.Source) bool {
+		return s.Partition != adding[0].Partition || strings.Contains(s.Partition, "/")
+	})
+	if len(adding) > 0 && (!hasSeveral || driver.UndeclaredDate(tabledb.Table{Loads: []tabledb.Load{added}}, time.Now()) == "") {
 		return nil // so a load with one date does not read the table
 	}
 	ctx, cancel := patiently(ctx)
