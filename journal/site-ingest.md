@@ -1,12 +1,12 @@
 # Each site owns its ingest
 
-**This is a design. None of it is built.** It replaces the outbox and the provisional pins, and will be the only way in for `braid load`.
+A load is confirmed by its own site, with no word to another. This replaced the outbox and the provisional pins, and is the only way in for `braid load`.
 
-## What binds after the quick gains
+## The problem
 
-[Five quick gains](ingest-quick-gains.md) removed the costs that grew with the number of shippers. What is left belongs to the design, in which the global ledger confirms each load.
+[Five quick gains](ingest-quick-gains.md) removed the costs that grew with the number of shippers. What was left belonged to the design, in which the global ledger confirmed each load.
 
-| Target | Now | What binds |
+| Target | After the quick gains | What bound |
 |---|---|---|
 | A load takes 0.3 s | 1.3 s | Three writes in a row, each of two round trips |
 | A job takes 1.5 times its idle time | 3.0 times | It waits for the open loads, and so for their writes. Then it needs two writes of its own |
@@ -45,9 +45,10 @@ A *position* is the log's revision, whose high bits are its epoch. All keys belo
 
 | In the site's log | Holds | Deleted |
 |---|---|---|
-| `load/ID`, `owed/run/ID`, `owed/by/LOADER`, `gone/ID`, `interrupted/ID` | As in the ledger today. A committed load's `Since` is its position. It also has the version of the ledger that it was judged against | Once it is published, and no cut and no open job's pin needs it |
-| `grant` | The site's copy of its grant, and whether a barrier has paused it | With the grant |
-| `event/POSITION` | A seal or a `--through` | As a load is |
+| `load/ID` | An open load or command, or a confirmed load, as the ledger would have it. A confirmed one also has its position, the version of the ledger that it was judged against, and a short list of files inline | Once it is published, and no cut and no open job's pin needs it |
+| `owed/run/ID`, `owed/by/LOADER`, `gone/ID`, `interrupted/ID` | What a command owes, what a loader's failed commands owe, and loads that were given up | When it is paid, settled or old |
+| `ended/ID` | The proof that a command has ended, so that a late notice counts for nothing | Beyond the newest 16,384 |
+| The head | The *gate*: whether the site has a grant, whether it is paused, and the *floor*, which is the oldest revision of the ledger that it may go by. Also its seals and `--through` times | Those, once they are published |
 | `batch/N` | A merged batch that has yet to be published, with its range of positions | Once it is published |
 | `cut/NAME` | The position up to which the jobs with that pin read | When no open job has the pin |
 
@@ -62,14 +63,27 @@ A batch's list of sources gains a table of members: each one's id, loader, time,
 
 ## A load
 
-1. The command announces itself, offers its files, stores its splits and commits, with today's calls. Each write goes to the site's log.
-2. The offer is compared with the published files, as the nearest member of the ledger shows them, and with the tail. A load stays in the log until that member shows its batch, so the two leave no gap.
-3. A *plain* load only adds rows, in columns and types that the grant has. Its commit is the confirmation.
-4. Any other load needs the ledger: a table's first at this site, a new column, a wider type, a replacement, a heal. Its commit marks it as waiting. The publisher writes it to the ledger after the tail, with today's checks, and only then is it confirmed.
-   Meanwhile plain loads into partitions that it replaces wait. At a dark site it waits for `--patience`, and then fails with the reason, which leaves a debt as any failure does.
+1. The command announces itself, offers its files, stores its splits and commits, with the same calls as before. Each of its four writes goes to the site's log.
+2. The offer is compared with the site's view of the table (`tabledb/site_view.go`): the published loads, as the ledger's nearest member shows them, and the tail.
+   The log is read first. A load leaves it only in a write that raises the floor to a revision which has the load, so the two leave no gap.
+3. A *plain* load only adds rows, in the columns and types that the table has, at a site with a grant. Its commit is the confirmation.
+4. Any other load needs the ledger: a table's first at this site, a new column, a wider type, a replacement, a heal. The node that commits it shuts the gate, publishes the tail, and has the ledger make the same checks.
+   At a dark site it waits for `--patience` without shutting the gate, and then fails with the reason, which leaves a debt as any failure does.
 
-`debt.go`, `payment.go` and `offer.go` decide and read nothing, so they stay. Only the store under them changes.
-A debt no longer rewrites the table's head, so 400 loaders can repay side by side.
+The log has the ledger's keys and records, so the same code mirrors and indexes both. A site now has two clocks, the table's version and the log's position, and a command's id has one reading of each.
+So a payment or a replacement shows what it came after without the time of day, and `LoadCommand.started` went.
+
+| What changed in the building | Why |
+|---|---|
+| No record of a waiting load, and no copy of the columns in a grant | The committing node does the work itself, so its errors come straight back. Whether a load is plain follows from the table's head |
+| The rivals of `commute.go` stayed, in the log | Commits that took turns would be limited to one in a disk's sync. The rivals were tested already, and now see only the site's own loads |
+| Debts have no summary in the log | Each node mirrors them, and sums them up when asked. A payment guards only its loader's record, so many go side by side |
+| A drop of a table, and an attachment, do not write debts | The site strikes those that are older than either, when it next reads them |
+| A refusal, and an answer that all files are loaded, ask the ledger's leader if it is in reach | They are final, and a member may lack a `braid declare` or `retain` that has just returned. A load with a new file never waits for that |
+| `--replace` has the site publish before it gets its id | Otherwise a batch could have both rows that it may replace and rows that came after it began |
+| An open first load no longer holds its table's name | That took a write to the ledger. The commit checks the name again, and is refused if a job has taken it |
+| A seal and `forgo` are fenced against late copies in the log | The log notes the ledger's last call about the table first, so a late seal still cannot undo a drop |
+| `braid tables` and `braid loads` first ask every site in reach to publish | So they show a load that has just been confirmed. They lack a dark site's tail |
 
 The publisher runs at the site's lead. It writes a table when the tail is a minute old, and at once for news that the gate goes by: a new partition, a seal, a watermark, a debt's beginning or end.
 One write has all the batches that are ready, and guards the grant's published position, so two leads cannot publish a load twice. A dark site goes on merging, and returns with one write.
@@ -136,11 +150,14 @@ An output records its cuts. It is stale only if a site has later positions in wh
 A barrier is two writes to the grant. The operation marks it paused, and the site answers by publishing its tail with that mark. The operation's own write guards the answer, and lifts the pause.
 A pause that is not used within 10 s is lifted by the site, by a write that makes that guard fail. So a site that goes dark while paused cannot load that table until it returns. The window is a second or so.
 
-Two checks can no longer be made before the confirmation. Both are made when the site publishes, and both hold jobs and lose nothing:
+Two checks can no longer be made before the answer (`tabledb/afterwards.go`). Both leave a debt that holds jobs until `braid forgo`, and lose nothing:
 
-- **A file that two sites load within the same minute.** The later batch is published with a debt that names both loads. `braid drop --load` or `braid forgo` ends it.
-- **A file that a dark site passes over as loaded, though its rows have been dropped meanwhile.** The command's end notes the units that it relied on, if the site has not heard from the ledger for 10 s. If one has gone, those files become the loader's debt, which its next run pays.
-  A drop that cannot reach a site returns only after those 10 s.
+- **A file that two sites confirm before either has heard of the other's.** After it has published, the lead compares those loads' bytes with what other sites had published earlier. The debt names both loads.
+  A job that runs in between counts the file twice. That is a second or so at a quiet site, a minute at a busy one, and the moment of its return at a dark one.
+  To make the check part of the publishing write would have had the sites publish in turn, and would still not cover the jobs that read both tails.
+- **A file that a dark site passes over as loaded, though its rows have been dropped meanwhile.** A site that reaches no majority of the sites notes the partitions in which it passes over published files.
+  If a drop has gone on without the site since, those that it touched are owed. The design had the files become their loader's debt, which needs a record for each command.
+  A site notices that it is dark only after some seconds, and an offer with both old and new files is not noted before then.
 
 ## Folds, slices and copies
 
@@ -150,7 +167,7 @@ one write ends the batches and adds it, with `First` and `Was`, so older pins ke
 | Feature | Across a fold |
 |---|---|
 | Units of slices and copies | A unit stays one partition of one batch. A fold lists its batches' units with their rows, and `UnitOf` gives them all. `DivideLoads` gives a share the ranges that no slice covers, as a mask on a split. So no fold retires a slice or sends a byte over a link. The tail is in no slice |
-| Repeats | The fold's sources are its members'. A sorted file of their `FileMarks` lies beside the list, so a lookup reads one block for each hour of the partition |
+| Repeats | The fold's sources are its members'. A node reads each merged load's list once, remembers some 50 bytes of hashes for each file, and reads it again only if one of those is offered (`merged_index.go`) |
 | `--replace`, retention, dropping a partition | They go by partitions, and are unchanged. Replaced rows are not folded |
 | `revert` | A replacement is never merged |
 | `drop --load` of a member | The site writes the batch or fold again without that range. The batch's unit changes, so its slices are retired |
@@ -189,14 +206,14 @@ Open jobs with a provisional pin go back to the gate. Old small loads are folded
 
 - `storage/outbox`, with its pointers, its survey and its catching up; `Notice.Delayed`, `Recent` and `Due`; the keys `delayed/`, `begun/`, `sealed/`, `rival/` and `owed/` of the ledger.
 - `ledger/provisional.go` but for `Hear`; `Job.Provisional`, `FailedAhead`, `NoticesSeen`, `NoticesDue`, `Awaited` and `Outdated`; `mostInquiries`.
-- In `driver/owed.go`, all but `concernOf`; the gate's wait for open loads (`late_loads.go`); `load_trips.go`, and the rivals of `commute.go`, since a site's commits can take turns in a few milliseconds.
+- In `driver/owed.go`, all but `concernOf`; the gate's wait for open loads (`late_loads.go`); `load_trips.go`.
 
 ## Options that were rejected
 
 | Option | Why not |
 |---|---|
 | Keep the ledger, and batch each site's writes | It would raise the peak, but a load still crosses the links three times, and a dark site still fails |
-| Three synced files in place of consensus, as in the outbox | Two loaders could both confirm one file. Its pointers and witnesses are a weaker consensus, with two open races ([M3260](bugs/M3260.md), [M3266](bugs/M3266.md)) |
+| Three synced files in place of consensus, as in the outbox | Two loaders could both confirm one file. Its pointers and witnesses are a weaker consensus, with two races ([M3260](bugs/M3260.md), [M3266](bugs/M3266.md)) |
 | The lead's memory and a log file | Two leads may exist (rule 7) |
 | Have every site publish before each pin | It is simpler, but adds a round trip and two writes to each job, about 1 s. And no job could work ahead of a dark site, which now always returns with rows |
 | Pin provisionally, and start again if a site has a tail | With 1,000 shippers every site always has one |
@@ -223,15 +240,3 @@ So 300 loads a second need 25 of the 32 cores, and **CPU will still bind.** A no
 The shippers share their DuckDB children, so a `braid load` from cron costs about 100 ms more.
 
 **The next riskiest assumption was not tested:** that `voter` can run twice in a node. It has 5,100 lines, and knows of sites, eras and backups throughout. Parcel 1 should show that in its first hour, and the others do not wait for it.
-
-## The parcels
-
-First agree on one small commit: `piece.Position`, the records above, and package `sitelog` with a handle on any `kv.Store`. Parcels 2 to 4 then test against one embedded member (`ledgertest`).
-They land on one branch, and that reaches the main one only when the outbox is gone.
-
-| Parcel | Files | Done when |
-|---|---|---|
-| 1. The log | `ledger/voter` (a `Group` with its roster, fault domains, method names and folder), `node`, `serve/membership`, `serve/survey` | Sites of 1, 2, 3 and 7 nodes keep every confirmed write through kills, power cuts, old and empty disks, and drains. A new epoch leaves its debt |
-| 2. Loads | New `ledger/sitelog`, from tabledb's `announce*.go`, `debt_store.go`, `interrupted.go` and `forgo.go`; `service/load*.go` and `announce.go`; `keep/expire.go`; the migration; deleting `storage/outbox` | Every test and reproduction of debts holds on the log, and a dark site loads |
-| 3. Publishing and folds | New `run/publish` and `run/fold`; tabledb's `grant.go`, `fold.go`, `drop*.go`, `replace.go`, `seal.go` and `columns.go`; `ledger/slices_units.go`, the fates in `ledger`, and `site/sweep.go` | Each row of the table of barriers has a test, and `bench/ingest grow` meets its targets |
-| 4. Jobs | `driver/owed.go`, `pin.go`, `late_loads.go` and `attempt.go`; `ledger/provisional.go`; `job.Config.Holders`; the lead's listing of its share in `run/site`; `service/stale.go`; the simulator; the recorded check | A job keeps its work when a dark site returns. The check has many shippers, loads at a dark site and folds, and no confirmed row is lost or doubled |

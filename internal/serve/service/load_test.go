@@ -249,3 +249,11 @@ func TestForgoingAFailedFirstLoadGivesItsNameBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstLoadIsRefusedIfAJobHasTakenItsName(t *testing.T) {
+	c := start(t, "a/0")
+	at := c.admin("a")
+	begun := must(at.BeginLoad(c.ctx, &api.BeginLoadRequest{Table: "scans", Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}}))
+	c.submit(at, "scans")
+	wantCode(t, "the commit", begun.Commit(c.ctx, []*api.Column{{Name: "kg", Type: "BIGINT"}}, nil), connect.CodeInvalidArgument)
+}
