@@ -49,17 +49,17 @@ A *position* is the log's revision, whose high bits are its epoch. All keys belo
 | `owed/run/ID`, `owed/by/LOADER`, `gone/ID`, `interrupted/ID` | What a command owes, what a loader's failed commands owe, and loads that were given up | When it is paid, settled or old |
 | `ended/ID` | The proof that a command has ended, so that a late notice counts for nothing | Beyond the newest 16,384 |
 | The head | The *gate*: whether the site has a grant, whether it is paused, and the *floor*, which is the oldest revision of the ledger that it may go by. Also its seals and `--through` times | Those, once they are published |
-| `batch/N` | A merged batch that has yet to be published, with its range of positions | Once it is published |
+| `batch/ID` | A merged batch that has yet to be published, with its members' positions | Once it is published |
 | `cut/NAME` | The position up to which the jobs with that pin read | When no open job has the pin |
 
 | In the global ledger | Holds |
 |---|---|
 | `log/SITE` | The era, the epoch and the members |
-| `intake/TABLE/SITE` | That the site may confirm loads of this table with these columns; the position that it has published; and who has paused it. The site's first load writes it, and the site gives it back after a week without loads |
-| `load/TABLE/ID` | A batch or a fold: today's `Load`, with `Positions` and `Units`. A large load is published by itself, unmerged |
+| `intake/TABLE/SITE` | That the site may confirm loads of this table; the position that it has published; and whether it has been asked to pause, or has paused. The site's first load writes it |
+| `load/TABLE/ID` | A batch or a fold: a `Load` with `Positions`, `Members` and, for a fold, its units. A quiet site's load is published by itself |
 | The head's `FailedLoads` | The site's summary of its debts, as now. It serves status, alerts and the first look of the gate. The debts themselves leave the ledger |
 
-A batch's list of sources gains a table of members: each one's id, loader, time, options, files and range of rows. `braid loads` reads it, so users still see their own loads.
+A batch's list of sources names, for each file, the load that brought it and that load's range of rows. `braid loads` reads it, so users still see their own loads.
 
 ## A load
 
@@ -142,13 +142,13 @@ An output records its cuts. It is stale only if a site has later positions in wh
 | A plain load, a seal, `--through`, `forgo` | None | It works there |
 | A new column, or a widening that is exact for all values | None, since older splits are read in their own types | It works elsewhere, and waits there |
 | `--replace`, `revert`, a heal | At its own site | It works elsewhere, and waits there |
-| A widening that depends on the values; dropping a column or a table; `--sites`; residency rules | At every site with a grant | It is refused, and names the site |
-| Dropping a partition or a load | At every site in reach | It drops what is published, and says that the site's unreported loads stay |
+| A widening that depends on the values; dropping a column or a table; residency rules | At every site with a grant | It is refused, and names the site |
+| Dropping a partition or a load; `--sites` | At every site in reach | It drops what is published, and says that the site's unreported loads stay |
 | Retention | None | It goes on. The tail expires when it arrives |
 | A backup | At every site in reach | It goes on, and names the site whose newest loads it lacks |
 
-A barrier is two writes to the grant. The operation marks it paused, and the site answers by publishing its tail with that mark. The operation's own write guards the answer, and lifts the pause.
-A pause that is not used within 10 s is lifted by the site, by a write that makes that guard fail. So a site that goes dark while paused cannot load that table until it returns. The window is a second or so.
+A barrier is two writes to the grant. The operation marks it as asked, and the site answers by publishing its tail and marking it as paused. The operation's own write guards the answer, and lifts the pause.
+A pause that is not used within 12 s is lifted by the site, by a write that makes that guard fail. So a site that goes dark while paused cannot load that table until it returns. The window is a second or so.
 
 Two checks can no longer be made before the answer (`tabledb/afterwards.go`). Both leave a debt that holds jobs until `braid forgo`, and lose nothing:
 
@@ -162,19 +162,10 @@ Two checks can no longer be made before the answer (`tabledb/afterwards.go`). Bo
 ## Folds, slices and copies
 
 A batch concatenates its members' splits by partition, and a fold concatenates an hour's batches. Neither sorts, so each member and each batch is a range of rows. The fold is published as a heal is:
-one write ends the batches and adds it, with `First` and `Was`, so older pins keep the batches and nobody takes the fold for new rows. Loads with other options or columns are not merged with each other.
+one write ends the batches and adds it, so older pins keep the batches and nobody takes the fold for new rows. Loads with other options or columns are not merged with each other, and a replacement is never merged.
 
-| Feature | Across a fold |
-|---|---|
-| Units of slices and copies | A unit stays one partition of one batch. A fold lists its batches' units with their rows, and `UnitOf` gives them all. `DivideLoads` gives a share the ranges that no slice covers, as a mask on a split. So no fold retires a slice or sends a byte over a link. The tail is in no slice |
-| Repeats | The fold's sources are its members'. A node reads each merged load's list once, remembers some 50 bytes of hashes for each file, and reads it again only if one of those is offered (`merged_index.go`) |
-| `--replace`, retention, dropping a partition | They go by partitions, and are unchanged. Replaced rows are not folded |
-| `revert` | A replacement is never merged |
-| `drop --load` of a member | The site writes the batch or fold again without that range. The batch's unit changes, so its slices are retired |
-| Healing | A fold's files lie on hundreds of machines, and nobody can offer them together. `braid lost --owe` drops a lost fold and gives each loader its files as a debt |
-
-Seven sites then keep 168 records a day for a table, and 420 to 840 for the open hours. A million loads at 1,000 a minute leave about 1,000 records.
-Each row is written three times. A load with a split of 32 MB or more skips both merges.
+A unit of a slice or a copy stays one partition of one batch. A fold lists its batches' units, and `DivideLoads` gives a share the ranges that no slice covers, as a mask on a split.
+So no fold retires a slice or sends a byte over a link. The tail is in no slice. [Publishing and folds](publishing-and-folds.md) has the rules, the figures, and what changed in the building.
 
 ## Backups, restores, drains and old disks
 
@@ -200,7 +191,7 @@ Existing loads stay as they are, with no positions. At its first start in the ne
 1. Its debts and interrupted loads are copied from the ledger, and its open loads become debts, since an upgrade stops every node. They are then deleted there. A mark for each table keeps a crash from copying twice.
 2. The notices in its nodes' `outbox` folders are applied. Fewer nodes may be silent than a notice had copies, and those apply theirs when they return (`node/outbox.go`).
 
-Open jobs with a provisional pin go back to the gate. Old small loads are folded in the background by the same code, each as its own unit.
+Open jobs with a provisional pin go back to the gate.
 
 ## What is deleted
 

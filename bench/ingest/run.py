@@ -165,6 +165,40 @@ def grow(totals: list[int]) -> None:
         say("  a scan of one large load", s=lab.ask("a", "SELECT sum(v) FROM large", want), **lab.since(before))
 
 
+def folded(loads: int) -> None:
+    """A slice is made of some small loads. They are then folded with others, and one of them is dropped."""
+    with Lab(alike(3, 1)) as lab:
+        rows, ids = 3000, []
+        sql = lab.write("keys.sql", "SELECT k, sum(v) AS v FROM t GROUP BY k")
+
+        def load(n: int) -> None:
+            lines = "".join(f"{n * rows + i:016x}-{hash(str(i)) * n},{n}\n" for i in range(rows))
+            lab.at("a", "load", "t", lab.write(f"in/{n}/{n}.csv", "k,v\n" + lines))
+            ids.append(lab.at("a", "loads", "t").splitlines()[-1].split()[0])  # a listing has it published by itself
+
+        def check(step: str, total: int) -> None:
+            lab.at("b", "submit", "--wait", "--name", "keys", sql)
+            reuse = [line.strip() for line in lab.at("b", "explain", "keys").splitlines() if "slice" in line]
+            lab.ask("b", "SELECT sum(v) FROM keys", rows * total)
+            say(step, *reuse, ledger_mb=ledger_mb(lab))
+
+        for n in range(loads):
+            load(n)
+            if n in (30, 31, 32):
+                check(f"after {n + 1} loads", sum(range(n + 1)))
+            if n == 60:
+                time.sleep(20)
+                lab.at("a", "policy", "--slice-bytes-per-day", "1")  # so that no slice has the later loads
+        check("before the fold", sum(range(loads)))
+        while not any("folded" in log.read_text() for log in lab.root.glob("disk/*/nodes/a/0/*.log")):
+            time.sleep(5)
+        check("after the fold", sum(range(loads)))
+        lab.at("c", "drop", "--table", "t", "--load", ids[40])
+        check("after one load was dropped", sum(range(loads)) - 40)
+        lab.at("a", "load", "t", lab.root / "in")
+        check("after all files were offered again", sum(range(loads)))
+
+
 def attached(totals: list[int]) -> None:
     """A folder has 1,000 small files for each hour, and a job reads the last hour."""
 
@@ -224,6 +258,7 @@ def main() -> None:
         (peak, {"shippers": 224, "sites": 7, "nodes": 1, "seconds": 40}),
         (dark, {"shippers": 400, "seconds": 1800}),
         (grow, {"totals": [200, 1000, 3000]}),
+        (folded, {"loads": 135}),
         (attached, {"totals": [1000, 10000]}),
         (bulk, {"nodes": 12, "rows": 5_000_000}),
     ):

@@ -60,7 +60,9 @@ func (f *Folder) Run(ctx context.Context) {
 					continue
 				}
 				err := f.opening(ctx, h.Name, 1, func(ctx context.Context, ids []piece.Owner) error { return f.merges.Fold(ctx, h, ids[0], loads) })
-				if err != nil && !errors.Is(err, core.ErrChanged) && ctx.Err() == nil {
+				if err == nil {
+					slog.Info("folded small loads into one", "table", h.Name, "loads", len(loads))
+				} else if !errors.Is(err, core.ErrChanged) && ctx.Err() == nil {
 					failed[loads[0].ID] = time.Now()
 					slog.Warn("fold small loads; will try again", "table", h.Name, "err", err)
 				}

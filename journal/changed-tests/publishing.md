@@ -1,0 +1,14 @@
+# Tests that changed when sites came to publish their loads
+
+All are in `internal/ledger`.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| All that use `loseNextAnswer` | The write that asks sites to pause never loses its answer | So the answer that is lost is still that of the change itself |
+| `TestAFarSiteIsNotOvertakenForEver` | A commit and a seal take two writes, where they took one | One is to the site's log and one to the ledger. Neither may be tried twice |
+| `TestAForgedLoadIsNotLaundered`, `TestAForgedLoadStopsNoOtherSiteAndCanBeDroppedAlone` | The record with another site's signature is written straight to the ledger | A node can no longer commit another site's load. The record and the expectations are the same |
+| `TestAForgedHeadLeadsNoLoadIntoAnotherTable` | The second table has a load first | The ledger has no head to forge before that |
+| `TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted` | The stale record is in the site's log | That is where an open load is. It also checks that the log still has the load |
+| `TestExpiryLeavesNothingThatGrows`, `TestTheLedgerDoesNotGrowWithSplitsOrFiles`, and those that use `stores` | The logs are trimmed first, as a lead does after a minute | They go on counting every key, now of the logs too, with the same limits |
+| `TestExpirySparesWhatIsPinnedUndatedOrNewest` | The fate of site b's open load is asked at b | Only that site has its files, and only its log knows it |
+| `TestNoFileIsDeletedUntilTheSecondSiteKnows…`, `TestAMirrorThatFollowsChanges…` | Their fixtures have a log, and answer barriers after a restore | No expectation changed |
