@@ -137,6 +137,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Small loads](small-loads.md): three rounds of consensus in place of seven, with the same rules for debts
 - [Each site owns its ingest](site-ingest.md): a design, not yet built: a log at each site, cuts in place of provisional pins, barriers, folds, and four parcels
 - [Publishing and folds](publishing-and-folds.md): when a site publishes, barriers, and how small loads become batches and folds
+- [Each site owns its ingest](site-ingest.md): a log at each site, cuts in place of provisional pins, barriers and folds
 - [The site's log](site-log.md): two voters that can each go on alone, why a site waits for silent voters, and epochs inside revisions
 - [Following a folder](following.md): new bytes are copied into a batch; why each row counts once through rotations; behind rsyslog and logrotate
 - [Five quick gains in ingest](ingest-quick-gains.md): other loaders, recent notices, one write for an outbox, an index of files, and splits sent to their holders

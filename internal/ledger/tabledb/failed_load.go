@@ -50,10 +50,6 @@ type FailedLoad struct {
 
 func (s FailedLoad) sumsUp(site piece.Site) bool { return s.Site == site && len(s.Owing) > 0 }
 
-func (h Head) hasDebts(site piece.Site) bool {
-	return slices.ContainsFunc(h.FailedLoads, func(s FailedLoad) bool { return s.sumsUp(site) })
-}
-
 // An Owing tells the user what one loader owes to a partition.
 type Owing struct {
 	Loader    string `cbor:"1,keyasint,omitempty"`

@@ -120,7 +120,7 @@ func (e *errand) seal(ctx context.Context, partition string, despiteFailure bool
 		if open, found := now.stillLoading(seal); found {
 			return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", core.ErrLoading, name, e.table, open.ID)
 		}
-		covers, newest := now.shutOutBy(seal), now.lastLoadUnder(seal)
+		covers, newest := now.shutOutBy(seal), seal.lastLoadIn(now)
 		if slices.ContainsFunc(now.Failures(seal.Site), func(s FailedLoad) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
 			if newest = max(newest, t.log.headRevision); !despiteFailure {
 				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", core.ErrInvalid, name, seal.Site)
@@ -170,8 +170,8 @@ func (t Table) shutOutBy(seal Seal) func(partition string) bool {
 	return func(partition string) bool { return sealed(partition) || Overlap(seal.Partition, partition) }
 }
 
-// lastLoadUnder is a position by which the site's log had confirmed all the loads that a seal would cover.
-func (t Table) lastLoadUnder(seal Seal) (position int64) {
+// lastLoadIn is a position by which the site's log had confirmed all the loads that a seal would cover.
+func (seal Seal) lastLoadIn(t Table) (position int64) {
 	covers := t.shutOutBy(seal)
 	for _, load := range slices.Backward(t.Loads) { // the newest first, so that few names are read
 		if last := int64(load.Positions.Last); load.Site == seal.Site && load.Origin() == seal.Site && last > position && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return covers(p.Name) }) {
