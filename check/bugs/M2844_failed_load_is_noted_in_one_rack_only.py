@@ -1,4 +1,4 @@
-"""A failed load holds jobs, and a site that cannot reach the ledger records it on three nodes (docs/waiting.md).
+"""A failed load holds jobs, and a site that cannot reach the ledger records it in its own log (docs/waiting.md).
 
 Site a has racks of three and four nodes. Two loads fail there while the other sites are down, one through a node of
 each rack. The small rack then loses power, and the other sites return. The control is the load through the large rack.
@@ -36,9 +36,11 @@ with plain("b/1", "c/1", *SMALL, *LARGE) as c:
     c.start("b/1")
     c.start("c/1")
 
-    def answer(table):
-        return c.run("sql", "--allow-partial", "--format", "csv", f"SELECT sum(k) FROM {table}", site="b", limit=180)
-
-    eventually(lambda: "gave up a load" in answer("control")[2], "the control's failed load held jobs")
-    seen = c.answer_or_wait("SELECT sum(k) FROM scans", lasting=3)
+    # The small rack may have most of the site's log, which then answers no job.
+    control, seen = (c.run("sql", "--deadline", "60s", "--format", "csv", f"SELECT sum(k) FROM {table}", site="b", limit=240) for table in ("control", "scans"))
+    assert "the deadline passed" in control[2] and (seen[0] == 0 or "the deadline passed" in seen[2]), (control, seen)
+    for node in SMALL:
+        c.start(node)
+    for table in "control", "scans":
+        eventually(lambda: "gave up a load" in c.run("sql", "--allow-partial", f"FROM {table}", site="b", limit=180)[2], "the site reported the failed load")
     verdict(seen[0] != 0, f"the loader was told {told!r}; the job, whose sum should be 101, gave {seen}")

@@ -121,10 +121,13 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 	o.says("wait "+job.Id, "finished")
 	o.says("get "+job.Id+" -", "\n3,3005\n")
 
-	// Every split is stored, and the table is dropped just before the commit. That gives the load up, and the loader begins again by itself.
-	load = o.holdLoad(traps, crash.LoadConfirmed, "t", "slow/day=2024-03-01")
-	o.Do("a", "drop", "--table", "t")
+	// The table is dropped between a load's beginning and its commit. The loader is held and its node runs, since a drop needs that site's answer.
+	load = o.holdLoad(traps, crash.LoadBegun, "t", "slow/day=2024-03-01")
+	leased = o.lease("slow/day=2024-03-01/y.csv")
 	o.Must(syscall.Kill(load.node, syscall.SIGCONT))
+	o.awaitOpener(leased)
+	o.Do("a", "drop", "--table", "t")
+	o.Must(leased.Close())
 	if err := load.Wait(); err != nil {
 		t.Fatalf("the load ended with %v, and said:\n%s", err, load.said)
 	}
