@@ -157,7 +157,11 @@ func bindDeferred(ctx context.Context, l *Ledger, driver piece.Site, b binding) 
 func (j Job) asPinned(fresh Job) Job {
 	fresh.Seq, fresh.Driver, fresh.Epoch, fresh.Crashes, fresh.Histories = j.Seq, j.Driver, j.Epoch, j.Crashes, j.Histories
 	fresh.PinID = tabledb.Nonce() // a restored ledger may bind the attempt again
-	return fresh
+	fresh.Pin = slices.Clone(fresh.Pin)
+	for i := range fresh.Pin {
+		fresh.Pin[i].CutName = ""
+	}
+	return fresh.withCutsNamed()
 }
 
 // reopenedKey is written whenever a job that had ended is retried. Nothing else can give a job an open one to wait for,

@@ -80,8 +80,6 @@ type Tail struct {
 	Open []Load
 	// Owed sums up the site's debts. It has no partitions if there are none.
 	Owed FailedLoad
-	// Failed is where a debt last began or grew.
-	Failed piece.Position
 }
 
 // After gives the loads that were confirmed after a position.
