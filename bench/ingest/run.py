@@ -190,7 +190,7 @@ def folded(loads: int) -> None:
                 time.sleep(20)
                 lab.at("a", "policy", "--slice-bytes-per-day", "1")  # so that no slice has the later loads
         check("before the fold", sum(range(loads)))
-        while not any("folded" in log.read_text() for log in lab.root.glob("disk/*/nodes/a/0/*.log")):
+        while not any("folded" in log.read_text() for log in lab.root.glob("disk/*/logs/a/0.log")):
             time.sleep(5)
         check("after the fold", sum(range(loads)))
         lab.at("c", "drop", "--table", "t", "--load", ids[40])
