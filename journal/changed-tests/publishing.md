@@ -1,6 +1,6 @@
 # Tests that changed when sites came to publish their loads
 
-All are in `internal/ledger`.
+Those in the table are in `internal/ledger`.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -12,3 +12,5 @@ All are in `internal/ledger`.
 | `TestExpiryLeavesNothingThatGrows`, `TestTheLedgerDoesNotGrowWithSplitsOrFiles`, and those that use `stores` | The logs are trimmed first, as a lead does after a minute | They go on counting every key, now of the logs too, with the same limits |
 | `TestExpirySparesWhatIsPinnedUndatedOrNewest` | The fate of site b's open load is asked at b | Only that site has its files, and only its log knows it |
 | `TestNoFileIsDeletedUntilTheSecondSiteKnows…`, `TestAMirrorThatFollowsChanges…` | Their fixtures have a log, and answer barriers after a restore | No expectation changed |
+
+In `check/bugs/M2205`, the loads at the cut-off sites now fail by a malformed row, since being cut off no longer fails them. The steps and the verdict are the same.
