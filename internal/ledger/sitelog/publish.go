@@ -37,10 +37,13 @@ type Standing struct {
 	Tail  tabledb.Tail
 	Table tabledb.History
 	Grant tabledb.Grant
+
+	ledgerEra uint64
 }
 
 // Read needs no other site, unless this one has no member of the ledger that is up to date.
 func (p *Publisher) Read(ctx context.Context, table string) (s Standing, err error) {
+	s.ledgerEra = p.log.Ledger.Voters.Era()
 	if s.Tail, err = p.log.Read(ctx, table); err != nil {
 		return s, err
 	}
@@ -97,7 +100,7 @@ func (p *Publisher) Flush(ctx context.Context, table string) error {
 
 // publish makes one write, which may leave some loads for the next.
 func (p *Publisher) publish(ctx context.Context, s Standing) (tabledb.Grant, error) {
-	next := tabledb.Publication{Tail: s.Tail, Loads: s.Unpublished(), UpTo: s.Tail.Changed}
+	next := tabledb.Publication{Tail: s.Tail, Loads: s.Unpublished(), UpTo: s.Tail.Changed, LedgerEra: s.ledgerEra}
 	if n := len(next.Loads); n > 1 {
 		batches, err := p.log.Batches().List(ctx, s.Tail.ID)
 		if err != nil {

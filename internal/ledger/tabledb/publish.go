@@ -27,6 +27,8 @@ type Publication struct {
 	// Loads have all of the tail's rows up to a position, in order.
 	Loads []Load
 	UpTo  piece.Position
+	// LedgerEra is from before the log was read. A restore since then may have voided some of the loads.
+	LedgerEra uint64
 }
 
 // Publications writes for this node's site.
@@ -46,6 +48,9 @@ func (ps Publications) Publish(ctx context.Context, p Publication) (g Grant, err
 	err = ps.Ledger.update(ctx, func(t *Txn) error {
 		h, err := t.PeekHistory(p.Tail.ID)
 		g = h.Grants.Of(ps.site())
+		if err == nil && ps.Ledger.Voters.Era() != p.LedgerEra {
+			return fmt.Errorf("the ledger has been restored, and so %w", core.ErrChanged)
+		}
 		answers := p.answers(g)
 		if err != nil || g.Published >= p.UpTo && !answers {
 			return err

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -183,4 +184,15 @@ func TestSeatsAtASiteFollowItsSizeAndRacks(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestALoneNodeWhoseLogIsCorruptBeginsANewEpoch(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := startSite(t, 1)
+	s.write()
+	s.kill("a/0")
+	s.check(os.WriteFile(databaseIn(s.disk("a/0")+"/site-log"), bytes.Repeat([]byte("rot!"), 1<<14), 0o600))
+	s.start("a/0")
+	s.wantNewEpoch()
 }

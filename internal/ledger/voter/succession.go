@@ -16,16 +16,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
-
-	"braid/internal/base/ctxtime"
 )
 
 const (
@@ -39,6 +32,7 @@ const (
 
 var (
 	errSucceeding = errors.New("this node is changing its seat")
+	errRotten     = errors.New("the member's files are corrupt")
 	errCanGoOn    = errors.New("the log's voters may yet go on")
 )
 
@@ -218,107 +212,4 @@ func writeEmpty(path string) error {
 		}
 		return err
 	}), database.Close())
-}
-
-// A replayedLog is a member's state once all of its log has been applied, whether or not it was known to be committed.
-type replayedLog struct {
-	Report
-	// changing says that the doubtful part of the log changes who votes.
-	changing bool
-}
-
-// checkWhole passes if every commit since the record was written has needed this member, and it has all that came before.
-func (r *replayedLog) checkWhole(p prospect, record logRecord, seat MemberID) error {
-	voters := r.MemberList.voters()
-	switch {
-	case len(voters) != 2 || !slices.ContainsFunc(voters, func(m Member) bool { return m.Seat == seat }):
-		return errors.New("it was not one of two voters")
-	case r.changing || !slices.Equal(voters, p.voters()) || !slices.Equal(voters, record.MemberList.voters()) || r.Revision < record.Revision:
-		return errors.New("the voters were changing")
-	}
-	return nil
-}
-
-// replay runs a copy of a stopped member by itself, and writes what that comes to as a new database.
-func replay(t *tenure, dir, database string) (*replayedLog, error) {
-	if t == nil {
-		return nil, errors.New("it has no seat")
-	}
-	if has, err := copiesIn(t.config.Dir); err != nil || has.learning {
-		return nil, errors.Join(errors.New("it had not caught up"), err)
-	}
-	sockets := filepath.Join(dir, socketDir)
-	if err := errors.Join(os.CopyFS(filepath.Join(dir, etcdDir), os.DirFS(filepath.Join(t.config.Dir, etcdDir))), os.Mkdir(sockets, 0o700)); err != nil {
-		return nil, err
-	}
-	if err := linkOrCopy(filepath.Join(t.config.Dir, digestFile), filepath.Join(dir, digestFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	var replayed replayedLog
-	var end uint64
-	if err := catchPanic(func() (err error) { end, replayed.changing, err = commitAll(logIn(dir)); return err }); err != nil {
-		return nil, err
-	}
-	memberList, _ := t.known()
-	orders := t.orders(memberList)
-	orders.Dir, orders.Alone = filepath.Join(dir, etcdDir), true
-	var err error
-	if replayed.Report, err = t.applyUpTo(end, orders, sockets); err != nil {
-		return nil, err
-	}
-	if err := rebuild(databaseIn(dir), database, digest{}); err != nil {
-		return nil, err
-	}
-	return &replayed, nil
-}
-
-// checkStopped makes the checks that come before a member's start.
-func (t *tenure) checkStopped() error {
-	if !t.fit() {
-		return errors.New("its member is unfit")
-	}
-	noted, err := readApplied(filepath.Join(t.config.Dir, appliedFile))
-	return errors.Join(err, t.checkDisk(), checkApplied(filepath.Join(t.config.Dir, etcdDir), noted))
-}
-
-func (t *tenure) applyUpTo(index uint64, orders childOrders, sockets string) (Report, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, succeedWithin)
-	defer cancel()
-	child, err := startProcess(orders, sockets, t.log)
-	if err != nil {
-		return Report{}, err
-	}
-	defer child.stop()
-	for {
-		// Reach commits the database after it has made its report.
-		if report, err := child.call(ctx, "Reach", int64(0)); err != nil || report.MemberList.Index >= index {
-			return report, err
-		}
-		ctxtime.Sleep(ctx, reachPoll)
-	}
-}
-
-// commitAll marks all of a log as committed, and gives its last index.
-func commitAll(dir string) (end uint64, changing bool, err error) {
-	extent, err := extentOfLog(dir)
-	if err != nil {
-		return 0, false, err
-	}
-	log, err := wal.Open(zap.NewNop(), dir, extent.start)
-	if err != nil {
-		return 0, false, err
-	}
-	defer log.Close()
-	_, state, entries, err := log.ReadAll()
-	if err != nil {
-		return 0, false, err
-	}
-	end = extent.last.GetIndex()
-	changing = slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
-		var change raftpb.ConfChange
-		return e.GetIndex() > state.GetCommit() && e.GetType() != raftpb.EntryNormal &&
-			(proto.Unmarshal(e.GetData(), &change) != nil || change.GetType() != raftpb.ConfChangeAddLearnerNode)
-	})
-	term := max(state.GetTerm(), extent.last.GetTerm())
-	return end, changing, errors.Join(log.Save(&raftpb.HardState{Term: &term, Vote: new(state.GetVote()), Commit: &end}, nil), log.Sync())
 }

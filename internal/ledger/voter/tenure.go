@@ -146,8 +146,10 @@ func (t *tenure) hold(ctx context.Context, invited bool) {
 		if time.Since(began) > shortRun || errors.Is(err, errOutgrown) {
 			crashes = 0
 		}
-		crashes++
-		lost := errors.Is(err, errOld) || errors.Is(err, errDiffers) || errors.Is(err, errDamaged) || errors.Is(err, errRemoved)
+		if crashes++; crashes >= maxCrashes && t.config.group == siteGroup {
+			err = errors.Join(err, t.findRot())
+		}
+		lost := errors.Is(err, errOld) || errors.Is(err, errRotten) || errors.Is(err, errDiffers) || errors.Is(err, errDamaged) || errors.Is(err, errRemoved)
 		t.set(func() { t.phase, t.leader, t.lost, t.unfit = Checking, false, lost, lost || crashes >= maxCrashes })
 		switch {
 		case ctx.Err() != nil:
