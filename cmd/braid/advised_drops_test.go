@@ -33,7 +33,7 @@ func TestAdviceForLostRowsDeletesNoOthers(t *testing.T) {
 	}
 	o.says("load depts ./depts", "^loaded 5 rows")
 	o.says("load half ./half", "^loaded 2 rows")
-	o.Fault("wipe: c/0")()
+	o.wipeSite("depts", "half")
 
 	t.Run("a load whose files are gone", func(t *testing.T) {
 		o := operator{o.Cluster, t, o.dir}

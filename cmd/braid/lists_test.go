@@ -84,7 +84,7 @@ func TestALoadWhoseListIsLostOrCorruptFailsItsJobsUntilItIsHealed(t *testing.T) 
 	}
 
 	// Now the whole site is erased. The other sites have the list by which it knows its files again.
-	o.Fault("wipe: c/0")()
+	o.wipeSite("t")
 	o.says("load t ./restored", "^healed 52 lost rows")
 	o.says("load t ./logs", "^nothing to load")
 	o.answer("SELECT count(*), sum(n) FROM t", "52,31275")

@@ -76,7 +76,7 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	o.Must(os.CopyFS(o.dir+"/restored", os.DirFS(o.dir+"/logs")))
 
 	// The site's disk is erased. Its job, and the doctor, say what to do.
-	o.Fault("wipe: c/0")()
+	o.wipeSite("t", "one", "other", "gone")
 	job := o.Submit("a", byDay)
 	if job = o.Wait(job); job.State != api.State_FAILED || !strings.Contains(job.Reason, "load its files again at that site, from any folder") {
 		t.Fatalf("the job is %s: %s", job.State.Word(), job.Reason)
@@ -226,4 +226,12 @@ func TestALoadWithClashingFlagsOrAMalformedValueHoldsJobs(t *testing.T) {
 	o.says("load unknown ./logs --no-such-flag", "holds no job")
 	o.says("seal t day=2024-03-10", "sealed")
 	o.says("load t ./logs", "none waits for a partition that this site has sealed")
+}
+
+// wipeSite erases the only disk of site c, and says that its log had no loads of some tables that the ledger lacks.
+func (o operator) wipeSite(tables ...string) {
+	o.Fault("wipe: c/0")()
+	for _, table := range tables {
+		o.Do("c", "forgo", table)
+	}
 }

@@ -13,7 +13,7 @@ import (
 // The lone node keeps its splits, so only the debt stands between the job and a short answer.
 func TestASiteThatHasLostItsLogHoldsJobsUntilItsFilesAreLoadedAgain(t *testing.T) {
 	t.Parallel()
-	c := labtest.Start(t, labtest.Sites(3, 1))
+	c := labtest.StartShaped(t, labtest.Sites(3, 1), 1000, 2)
 	loadRows(c, "t", "a", "b", "c")
 	c.Check(c.Submit("a", "SELECT count(*) FROM t"))
 	heal := c.Fault("cut: c")
@@ -32,7 +32,7 @@ func TestASiteThatHasLostItsLogHoldsJobsUntilItsFilesAreLoadedAgain(t *testing.T
 
 func TestALoadThatADarkSiteHasConfirmedOutlivesARestore(t *testing.T) {
 	t.Parallel()
-	c, backup := labtest.Start(t, labtest.Sites(3, 1)), filepath.Join(t.TempDir(), "backup")
+	c, backup := labtest.StartShaped(t, labtest.Sites(3, 1), 1000, 2), filepath.Join(t.TempDir(), "backup")
 	loadRows(c, "t", "a", "b", "c")
 	c.Check(c.Submit("a", "SELECT count(*) FROM t"))
 	heal := c.Fault("cut: c")

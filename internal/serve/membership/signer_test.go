@@ -30,6 +30,7 @@ func openSigners(t *testing.T) (c *meshtest.Cluster, a, b *Manager) {
 		d.announce(t.Context())
 		return d
 	}
+	serveLog(Config{Mesh: c.Mesh("c/0"), Ledger: ledgertest.Open(member, c.Mesh("c/0").Identity(), disks.At("c"), 2)})
 	return c, open("a/0"), open("b/0")
 }
 
