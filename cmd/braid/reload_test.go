@@ -76,7 +76,7 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	o.Must(os.CopyFS(o.dir+"/restored", os.DirFS(o.dir+"/logs")))
 
 	// The site's disk is erased. Its job, and the doctor, say what to do.
-	o.wipeSite("t", "one", "other", "gone")
+	o.wipeSite("t", "one", "other", "gone", "half")
 	job := o.Submit("a", byDay)
 	if job = o.Wait(job); job.State != api.State_FAILED || !strings.Contains(job.Reason, "load its files again at that site, from any folder") {
 		t.Fatalf("the job is %s: %s", job.State.Word(), job.Reason)
