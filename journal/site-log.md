@@ -31,4 +31,7 @@ A client is bound to one epoch, and gets it only after `sitelog.Preparation` has
 
 - A node took 7.4 s to join after a new era, and a site had one copy for that long. A new member counts as ready once it has applied a write of its own. It got that write inside the snapshot, and etcd repeats it only after its timeout.
   A read through the leader now counts too. `TestThreeNodesCanLoseTwoInTurn`, which has two such joins, went from 29 s to 14 s.
+- A site of two nodes, of which one came back empty while the other was down, began a new epoch at once, since those two voters could never commit again. But the other had every write, and could have gone on alone.
+  A drain's test showed it. Now no voter may be merely down.
+- A drain at a site of two nodes took the leaving node's vote at once, so the log was on one disk for the whole drain. That node now keeps its vote until it is removed.
 - A new epoch first took only the old copy's database, which lacks the last tenth of a second. It now replays that copy's log too.

@@ -37,6 +37,7 @@ def play(restart):
         sites = c.run("doctor", site="a")[1]
         c.add("d/2")
         load("d", TONIGHT, 4000)  # which also heals the day before
+        c.must("forgo", "t", site="d")  # its log went with its machines
         waited = c.run("wait", "rollup", limit=120)
         got = c.run("get", "rollup", "-")
         return waited[0], got[1].split()[1:], waited[2] + got[2], sites

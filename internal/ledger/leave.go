@@ -179,11 +179,8 @@ type KeptLoad struct {
 
 // LoadsKeptHere includes the loads whose rows have been replaced or are only pinned, and leaves out
 // those of attached files, which can be made again. It fails if any table cannot be read.
-func (l *Ledger) LoadsKeptHere(ctx context.Context) (loads []KeptLoad, err error) {
-	tails, err := l.Log.Tails(ctx) // first, since loads move from there to the ledger
-	if err != nil {
-		return nil, err
-	}
+// The site's log is read first, since loads move from there to the ledger.
+func (l *Ledger) LoadsKeptHere(ctx context.Context, tails []tabledb.Tail) (loads []KeptLoad, err error) {
 	site, seen := l.Log.Site(), map[piece.Owner]bool{}
 	add := func(table string, load tabledb.Load) {
 		if load.Site == site && !load.Announces && !load.IsAttached() && !seen[load.ID] {

@@ -93,7 +93,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	driving, slicing := newDriving(m, book, pool, leading)
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	manager, err := membership.Open(membership.Config{
-		Mesh: m, Ledger: book, Store: files, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, LogSeats: siteLog.Standings, Ship: leading.Ship,
+		Mesh: m, Ledger: book, Store: files, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, LogCanSpare: siteLog.CanSpare, Ship: leading.Ship,
 	})
 	if err != nil {
 		return err

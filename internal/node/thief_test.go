@@ -20,6 +20,7 @@ import (
 	"braid/internal/lab/oracle"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
@@ -107,7 +108,13 @@ func (t thief) writeLoad() {
 	t.must(err)
 	begun, err := t.book.Log.BeginLoad(t.ctx(), "planted", "b/0", tabledb.Offer{Sources: []tabledb.Source{{}}})
 	t.must(err)
-	_, err = ledgertest.Loader{Ledger: t.book}.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
+	load, err := ledgertest.Loader{Ledger: t.book}.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
+	t.must(err)
+	load.Site = "b"
+	_, err = t.book.Store.Create(t.ctx(), func(raw *kv.Txn) {
+		raw.Put(tabledb.LoadPrefix+tabledb.TableID("planted")+"/"+string(load.ID), load)
+		raw.Put(tabledb.VersionPrefix+tabledb.TableID("planted"), true)
+	})
 	t.must(err)
 	t.failsAsForged("planted")
 	if said, _ := t.Braid(t.ctx(), "b", "doctor"); !strings.Contains(said, "no node of b signed") {

@@ -38,8 +38,8 @@ type prospect struct {
 
 func (p prospect) stalled() bool { return len(p.awake) <= len(p.voters())/2 }
 
-// hopeless says that these voters can never commit again.
-func (p prospect) hopeless() bool { return len(p.voters())-p.lost <= len(p.voters())/2 }
+// hopeless says that these voters can never commit again, and that none is merely down, which might have writes that the others lack.
+func (p prospect) hopeless() bool { return p.stalled() && p.lost+len(p.awake) == len(p.voters()) }
 
 // survivor is the one of two voters that is left.
 func (p prospect) survivor() (piece.Node, bool) {

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/durable"
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
@@ -138,8 +139,21 @@ func (l *SiteLog) isPrepared(epoch uint64) bool {
 // Urge has the node look for a better member more often.
 func (l *SiteLog) Urge() { l.voter.finder.Urge() }
 
-// Standings asks every member how it is. A drained node may be stopped once it is not among them.
+// Standings asks every member how it is.
 func (l *SiteLog) Standings(ctx context.Context) []Standing { return l.voter.Standings(ctx) }
+
+// CanSpare reports whether the log serves, and whether it would go on with every write if a draining node were removed.
+func (l *SiteLog) CanSpare(ctx context.Context, node piece.Node) (serves, can bool) {
+	p := l.poll(ctx, nil)
+	if len(p.Members) == 0 || p.stalled() {
+		return false, false
+	}
+	if !slices.ContainsFunc(p.voters(), func(m Member) bool { return m.Node == node }) {
+		return true, true
+	}
+	record, err := l.readRecord(ctx) // the other can go on alone only by that
+	return true, err == nil && len(p.voters()) == 2 && slices.Equal(p.voters(), record.MemberList.voters()) && !rosterOf(l.voter.mesh).find(node).Draining
+}
 
 func (l *SiteLog) records() core.Collection[logRecord] {
 	return core.NewCollection[logRecord](&l.book.Core, logCollection)

@@ -67,6 +67,21 @@ func TestANodeThatWasLeftBehindDoesNotGoOnAlone(t *testing.T) {
 	s.wantWhole()
 }
 
+func TestANodeWithAnEmptyDiskWaitsForTheOneThatHasEveryWrite(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := startSite(t, 2)
+	s.write()
+	s.kill(s.nodes...)
+	s.wipe("a/0")
+	s.start("a/0")
+	if err := s.logs["a/0"].replaceVoters(s.ctx); !errors.Is(err, errAwaitingVoters) {
+		t.Fatalf("a node with an empty disk gives %v, want it to wait", err)
+	}
+	s.start("a/1")
+	s.wantWhole()
+}
+
 func TestThreeNodesCanLoseTwoInTurn(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -17,9 +17,13 @@ import (
 type roster []mesh.Member
 
 func rosterOf(m *mesh.Mesh) roster {
-	r := m.Roster()
+	r := roster(m.Roster())
 	for i := range r {
 		r[i].Alive = r[i].Alive || r[i].Node == m.Self()
+	}
+	// If just one node stays, one that is being drained serves as the second until it is removed. The other can then go on alone.
+	if i := slices.IndexFunc(r, func(m mesh.Member) bool { return m.Draining && m.Alive }); i >= 0 && r.wanted() == 1 {
+		r[i].Draining = false
 	}
 	return r
 }

@@ -48,7 +48,11 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	loads, err := d.Ledger.LoadsKeptHere(ctx)
+	ofLog, tails, err := d.log.spare(ctx, *q)
+	if err != nil {
+		return nil, err
+	}
+	loads, err := d.Ledger.LoadsKeptHere(ctx, tails)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +72,9 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 			claims = append(claims, outputClaim(j, p.down, func(ctx context.Context) ([]string, bool) { return d.checkOutput(ctx, p, j) }))
 		}
 	}
-	return new(d.proofFor(q.Name).judge(ctx, *q, p.staying, claims)), nil
+	v := d.proofFor(q.Name).judge(ctx, *q, p.staying, claims)
+	v.Unchecked, v.Obstacles = v.Unchecked+ofLog.Unchecked, ofLog.Obstacles
+	return &v, nil
 }
 
 func (d *Manager) partingOf(ctx context.Context, node piece.Node) (parting, error) {

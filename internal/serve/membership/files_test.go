@@ -48,7 +48,9 @@ func TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists(t *testing.T) {
 				})
 			}
 			d, p := &Manager{Config: Config{Mesh: c.Mesh("a/0"), Ledger: book}}, parting{node: "a/1", staying: witnesses{"a/0": 1}}
-			loads, err := book.LoadsKeptHere(ctx)
+			tails, err := book.Log.Tails(ctx)
+			must(err)
+			loads, err := book.LoadsKeptHere(ctx, tails)
 			if len(loads) != 1 {
 				t.Fatalf("the loads are %v (%v)", loads, err)
 			}

@@ -51,8 +51,10 @@ type Config struct {
 	Dir string
 	// AdminTokenHash is handed on to the nodes that join.
 	AdminTokenHash string
-	// Seats lists the ledger's members, and LogSeats those of this site's log.
-	Seats, LogSeats func(context.Context) []voter.Standing
+	// Seats lists the ledger's members.
+	Seats func(context.Context) []voter.Standing
+	// LogCanSpare is voter.SiteLog.CanSpare.
+	LogCanSpare func(context.Context, piece.Node) (serves, can bool)
 	// Ship sends a file from this site to another, and returns once it is synced there.
 	Ship func(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site, urgent bool) error
 }

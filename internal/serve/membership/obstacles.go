@@ -119,13 +119,11 @@ func (d *Manager) nodeObstacles(ctx context.Context, q inquiry) (found, unread n
 	if found = d.listedObstacles(ctx, piece.Node(q.Name)); len(found) > 0 {
 		return found, nil, nil
 	}
-	if found = logObstacles(ctx, d.Mesh, q); len(found) > 0 {
-		return found, nil, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit+proofWait/2)
 	defer cancel()
 	v, err := mesh.CallLead[inquiry, verdict](ctx, d.Mesh, q.Name.site(), proveMethod, q)
 	found.addIf(err != nil, "its site's lead could not have the other copies read back: %v", err)
+	found = append(found, v.Obstacles...)
 	names := slices.Compact(slices.Sorted(slices.Values(v.Failed)))
 	found.addIf(len(names) > 0, "it may have the last sound copy of files of %s, which the nodes that stay cannot all read back: "+
 		"braid copies them if it can, so start the node if it is down; if they are lost, heal or drop them, or use --force", strings.Join(names[:min(len(names), 4)], ", "))

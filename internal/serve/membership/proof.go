@@ -54,6 +54,8 @@ type verdict struct {
 	Failed []string
 	// Unchecked counts those that are still to be checked.
 	Unchecked int
+	// Obstacles are those that the site's log has to a node's removal.
+	Obstacles notes
 }
 
 // An inquiry is one request for a verdict.

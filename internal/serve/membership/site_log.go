@@ -11,29 +11,32 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
-	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 )
 
-const spareMethod, unendedMethod = "membership.Spare", "membership.Unended"
+const (
+	unendedMethod = "membership.Unended"
+	// pauseWait leaves a request the time to wait for its proof too.
+	pauseWait = 3 * time.Second
+)
 
 // A logKeeper answers for its site's log.
 type logKeeper struct {
-	mesh  *mesh.Mesh
-	book  *ledger.Ledger
-	seats func(context.Context) []voter.Standing
-	// paused has each inquiry for whose drain this node has paused the site.
+	mesh     *mesh.Mesh
+	book     *ledger.Ledger
+	canSpare func(context.Context, piece.Node) (serves, can bool)
+	// paused has the channel of pauseOnce for each drain.
 	paused sync.Map
 }
 
 func serveLog(c Config) *logKeeper {
-	k := &logKeeper{mesh: c.Mesh, book: c.Ledger, seats: c.LogSeats}
-	mesh.Serve(c.Mesh, spareMethod, k.spare)
+	k := &logKeeper{mesh: c.Mesh, book: c.Ledger, canSpare: c.LogCanSpare}
 	mesh.Serve(c.Mesh, unendedMethod, k.unended)
 	return k
 }
@@ -53,28 +56,40 @@ func (k *logKeeper) endGrants(ctx context.Context) {
 	}
 }
 
-// spare says why the log cannot do without a draining node yet.
-func (k *logKeeper) spare(ctx context.Context, q *inquiry) (found *notes, _ error) {
-	found = new(notes)
-	drain := inquiry{Name: q.Name, StatusChange: q.StatusChange}
-	if _, done := k.paused.Load(drain); !done {
-		if err := k.barriers().Pause(ctx, k.mesh.Self().Site()); err != nil {
-			return nil, err
-		}
-		k.paused.Store(drain, true)
+// spare says why the log cannot do without a draining node yet, and gives its tables unless it does not serve.
+// While the site is still being paused, the verdict has one more claim to check.
+func (k *logKeeper) spare(ctx context.Context, q inquiry) (v verdict, _ []tabledb.Tail, _ error) {
+	serves, can := k.canSpare(ctx, piece.Node(q.Name))
+	v.Obstacles.addIf(!serves, "its site's log does not serve: see `braid doctor`")
+	if !serves {
+		return v, nil, nil
 	}
-	found.addIf(slices.ContainsFunc(k.seats(ctx), func(s voter.Standing) bool { return !s.Learner && q.Name.covers(s.Node) }),
-		"its vote in its site's log has not moved yet, and waits for any member that `braid doctor` names")
-	return found, nil
+	v.Obstacles.addIf(!can, "its vote in its site's log has not moved yet, and waits for any member that `braid doctor` names")
+	select {
+	case <-k.pauseOnce(ctx, inquiry{Name: q.Name, StatusChange: q.StatusChange}):
+	case <-time.After(pauseWait):
+		v.Unchecked++
+	}
+	tails, err := k.book.Log.Tails(ctx)
+	return v, tails, err
 }
 
-// logObstacles asks a draining node's lead.
-func logObstacles(ctx context.Context, m *mesh.Mesh, q inquiry) notes {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
-	found, err := mesh.CallLead[inquiry, notes](ctx, m, q.Name.site(), spareMethod, q)
-	found.addIf(err != nil, "its site has yet to report its newest loads to the ledger: %v", err)
-	return found
+// pauseOnce gives a channel that is closed once this node has paused the site for a drain. A try that fails is forgotten.
+func (k *logKeeper) pauseOnce(ctx context.Context, drain inquiry) <-chan struct{} {
+	done, begun := k.paused.LoadOrStore(drain, make(chan struct{}))
+	if !begun {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proofGoodFor)
+			defer cancel()
+			if err := k.barriers().Pause(ctx, k.mesh.Self().Site()); err != nil {
+				slog.Warn("cannot report this site's newest loads for a drain; will try again", "err", err)
+				k.paused.Delete(drain)
+				return
+			}
+			close(done.(chan struct{}))
+		}()
+	}
+	return done.(chan struct{})
 }
 
 // unendedLoads names the tables of which a site's log has an open load, and those of which it has an open command.
