@@ -1,0 +1,16 @@
+# Drains, removals and lost disks with a log at each site
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestASiteIsNotRemovedWhileItKeepsALoadersNotice` | Replaced by `TestASiteIsNotRemovedWhileItsLogHasACommandOrAFailure` | The ledger is again told nothing, and the removal is refused. It adds an open command, and the way out |
+| `TestAnAnnouncementHoldsNoDrain…` | The refusal for an open command has moved to the test above | Only the site's log has that command, so package `membership` asks for it |
+| `TestASitesRemovalAndItsFirstLoad…` | The removal races the load's commit, and no longer its beginning | That is now the load's first write to the ledger. Both orders are still played, and a later beginning is refused too |
+| `TestAForgottenSiteHoldsNoRows…` | The site is removed first, as it always is. Its open load's commit is refused as invalid, and not as superseded | It still cannot commit |
+| `TestARunningSliceHoldsNoRows` | The site gives its grant back before its removal | It also checks that the grant holds the removal |
+| `TestWhatASiteOwedOutlivesItsRemovalByForce…` | Its second command has failed, where it was open. `TestASiteThatWasLoadingMayOweAnything…` has the open one | **Weaker in one case:** the ledger cannot name an open command's partitions, so jobs warn of the whole table, and only if the site had a grant |
+| `TestAFailureWithoutADebt…`, an open announcement | The migration ends it, and not its loader's silence. A seal is refused for the failure | The same debts follow |
+| `TestATableOfManyLoadsCanBeDropped` | The site gives its grant back before the counted drop | The budget is the same. The wait for a pause polls, and does not grow with the loads |
+| `TestANodesKeyCannotLoadAsAnotherSite` | The thief rewrites its load's record to name the other site | No call takes a site from its caller any more. It also tries the other site's log |
+| The three tests of `grace_test.go`, and those of `membership` that load | They load through a log | The same expectations |
+| `TestAdviceForLostRows…`, `TestALoadWhoseListIsLost…`, `TestLoadingALostLoadsFilesAgain…`, L1, L2, L4, X7 | After all of a site's disks are erased, they run `braid forgo` there | **The operator has one more step,** since the site's log is gone too. `TestASiteThatHasLostItsLog…` shows that the answer would be short without it |
+| C8 | It finds the load's record at version 1, and not 2 | The same bits are flipped |
