@@ -15,7 +15,7 @@ with plain("b/1", "c/1", "a/4", "a/1", "a/2") as c:
         c.load("a", table, [1], DAY)
     c.add("a/3")  # only now, so that a/4 surely has a copy of the rows
     (late := c.root / "late" / DAY).mkdir(parents=True)
-    (late / "evening.csv").write_text("k\n100\n")
+    (late / "evening.csv").write_text("k\n100\n101,102\n")  # a sound file would load, since its site needs no other
     (profile := c.root / "loader.yaml").touch(0o600)
     profile.write_text(re.sub(r"127\.0\.0\.1:\d+", c.nodes["a/1"], (c.root / "a.yaml").read_text()))
 
@@ -39,4 +39,4 @@ with plain("b/1", "c/1", "a/4", "a/1", "a/2") as c:
     for node in SLOW:
         c.start(node)
     eventually(lambda: is_held("scans"), "the slow nodes reported the failed load")
-    verdict(seen[0] != 0, f"with three of four nodes yet to start, the job, whose sum should be 101, gave {seen}")
+    verdict(seen[0] != 0, f"with three of four nodes yet to start, the job, which should have waited, gave {seen}")

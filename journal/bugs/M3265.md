@@ -1,7 +1,7 @@
 # M3265: A load that has nothing to load makes a repeated request warn that its table has changed
 
 Kind: false warning
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,6 +20,10 @@ A repeat of a sound night changes nothing. The warning is untrue, and tells the 
 
 `hasChanged` (serve/service/outdated.go) compares the table's version with the pinned one. A load's announcement and its end raise the version, even if it adds nothing.
 
-## The proposed fix
+## The fix
 
-Warn only if a load has been committed, or rows or columns have been removed or changed, since the pin. The test behind `braid jobs --stale` tells most of that.
+A command's announcement and its end are now in its site's log, and make no version of the table. `hasChanged` also passes over the versions that only publish or fold loads which the job has read.
+
+## The test
+
+`check/bugs/M3265_idle_load_makes_a_repeated_request_warn.py`.

@@ -15,3 +15,4 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 | `TestADarkSiteThatLoadsATableIsAwaited…` | The same | An open first load now shows in the grant's record, and it has one more case |
 | `TestWhatBecomesOfAnAwaitedLoad`, `TestAJobThatAwaitsAnAnnouncement…`, `TestALateSiteMayLoadTheRestButNotForEver` | The same | The same cases and expectations, on what the site's log shows |
 | `TestThePublishingWriteItselfLooksForDelayedNotices` | `TestAJobPublishesOnlyOnceItsSitesHaveAnswered…` | An answer is now final by itself, so the write has nothing to look for. It still must not come before the answers |
+| `check/bugs/M2847` | The same | Its load failed because the ledger was out of reach. That now succeeds, so its file has a bad row. The verdict is unchanged |

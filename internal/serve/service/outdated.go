@@ -336,9 +336,16 @@ func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger
 	return "", nil
 }
 
-// hasChanged also counts changes to partitions that the job did not read.
+// hasChanged also counts changes to partitions that the job did not read. A table with grants also gets a new version when loads
+// that the job has read are published or folded.
 func hasChanged(_ context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Table) (bool, error) {
-	return j.State == ledger.Finished && now.Version != pin.Version, nil
+	if j.State != ledger.Finished || now.Version == pin.Version {
+		return false, nil
+	}
+	isNew := func(load tabledb.Load) bool {
+		return (load.FirstVersion() > pin.Version || len(load.AddedSince(pin.Version)) > 0) && !j.ReadInTail(pin.Table, load)
+	}
+	return len(pin.Published) == 0 || len(now.Attachments) > 0 || !tabledb.OnlyGrewSince(now, pin.Version) || slices.ContainsFunc(tabledb.Unfolded(now.Loads), isNew), nil
 }
 
 // wasRemoved is hasLostRows once attached files have been listed, for no other job may have done that.
