@@ -29,7 +29,7 @@ type entry struct {
 	attempt    *attempt
 	// notes are those of its attempt that was stopped last, for the next to go on with.
 	notes *notes
-	// onEnd wakes the deferred jobs that wait for it.
+	// onEnd wakes the jobs that wait for it.
 	onEnd []func()
 }
 

@@ -55,21 +55,9 @@ func (g *gate) awaitEarlierJobs(ctx context.Context, inDoubt bool) error {
 			return err
 		}
 		g.park(w)
-		g.sleepWhileOpen(ctx, earlier)
+		g.term.watcher.sleep(ctx, g.term, &sight{unfinished: earlier, until: g.record.Deadline})
 	}
 	return ctx.Err()
-}
-
-// sleepWhileOpen does not leave the waking to the watcher's next round, since those would add up along a chain of statements.
-func (g *gate) sleepWhileOpen(ctx context.Context, id tabledb.JobID) {
-	ctx, wake := context.WithCancel(ctx)
-	defer wake()
-	g.term.with(func() {
-		if e := g.term.cases[id]; e != nil {
-			e.onEnd = append(e.onEnd, wake)
-		}
-	})
-	g.term.watcher.sleep(ctx, g.term, &sight{unfinished: id, until: g.record.Deadline})
 }
 
 // lastBefore gives the newest open job that another comes after. That is likely to end last, so the other is seldom woken.

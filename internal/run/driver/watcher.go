@@ -66,6 +66,11 @@ type watcher struct {
 func (w *watcher) sleep(ctx context.Context, t *term, s *sight) {
 	ctx, wake := context.WithTimeout(ctx, longestSleep)
 	defer wake()
+	t.mu.Lock()
+	if e := t.cases[s.unfinished]; e != nil { // waits for the watcher's next round would add up along a chain of jobs
+		e.onEnd = append(e.onEnd, wake)
+	}
+	t.mu.Unlock()
 	w.mu.Lock()
 	if len(w.sleepers) == 0 {
 		watching, stop := context.WithCancel(context.Background())
