@@ -97,6 +97,8 @@ type Decisions struct {
 	Plan map[piece.ID]piece.Observed
 	// Drafts ask for matchings. Solve each at leisure, and give it its Answer between decisions.
 	Drafts []*route.Draft
+	// Reduced has the output's columns and parts once they all exist, which may be long before they are safe. It is a hint.
+	Reduced *piece.Manifest
 	// Publish asks for the one write that finishes the job. If that write may
 	// not have happened, answer with Unpublished.
 	Publish *piece.Manifest
@@ -134,6 +136,7 @@ type Driver struct {
 	recall          *recall
 	sites           []*site // by number
 	retractions     int     // of the rules, as of the last orders
+	reduced         bool    // the caller has been told of the output's parts
 	out             Decisions
 }
 
@@ -274,6 +277,9 @@ func (d *Driver) advance(review bool) {
 }
 
 func (d *Driver) publish() {
+	if st := d.rules.Output(); st.IsFinal() && !d.reduced {
+		d.reduced, d.out.Reduced = true, d.reducedOutput(st)
+	}
 	if d.rules.ReadyToConfirm() {
 		if why := d.watch.OverLimit(d.Allowance); why != "" {
 			d.fail(why)
@@ -284,6 +290,19 @@ func (d *Driver) publish() {
 	manifest, failure := d.rules.Outcome()
 	d.out.Publish = manifest
 	d.fail(failure)
+}
+
+func (d *Driver) reducedOutput(st *rules.Stage) *piece.Manifest {
+	m := &piece.Manifest{Columns: st.Spec().Columns}
+	for g := range st.Groups() {
+		held, _ := g.Part()
+		part := piece.Part{File: held.File, Rows: held.Rows}
+		for site := range g.Holders().All() {
+			part.Sites = append(part.Sites, d.sites[site].name)
+		}
+		m.Parts = append(m.Parts, part)
+	}
+	return m
 }
 
 // review has work redone that has filled some site's disks, and fails a job that cannot finish.

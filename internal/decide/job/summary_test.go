@@ -40,3 +40,19 @@ func TestAStageThatWaitsForValuesIsNotFedBeforeThePlannerHasThem(t *testing.T) {
 	}
 	t.Error("the planner is not told that the stage is reduced")
 }
+
+func TestTheCallerHearsOnceOfAnOutputThatIsReducedAndNotYetCopied(t *testing.T) {
+	c := newConversation()
+	for _, step := range [][]string{{"drive"}, {"mapped", "a", "1"}, {"mapped", "b", "2"}} {
+		c.tell(t, step[0], step[1:])
+		c.decide()
+	}
+	c.tell(t, "holds", []string{"a", "part1"})
+	out := c.driver.Decide(0)
+	if m := out.Reduced; m == nil || len(m.Parts) != 1 || !slices.Equal(m.Parts[0].Sites, sites[:1]) || out.Publish != nil {
+		t.Fatalf("it is told of %v, and to publish %v", m, out.Publish)
+	}
+	if c.tell(t, "holds", []string{"c", "part1"}); c.driver.Decide(0).Reduced != nil {
+		t.Error("it is told again")
+	}
+}

@@ -41,6 +41,7 @@ type attempt struct {
 
 	// censuses has those of its output's parts so far, by the name of each request.
 	censuses sync.Map
+	counting earlyCensus
 
 	// The term's lock guards the rest.
 	waiting wait
@@ -257,6 +258,9 @@ func (a *attempt) decide() {
 	for _, draft := range decisions.Drafts {
 		t.work.Go(func() { solve(a, draft) })
 	}
+	if decisions.Reduced != nil && a.record.HasSegments() {
+		a.counting.begin(a, *decisions.Reduced)
+	}
 	if manifest := decisions.Publish; manifest != nil {
 		var finalStatus, detail job.Status
 		if !a.record.IsSlice() { // nobody can ask about a slice's job, and its final status would cross every link
@@ -355,6 +359,7 @@ func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status, pu
 		return
 	}
 	slog.Debug("job confirmed", "job", a.record.ID, "parts", len(manifest.Parts))
+	a.counting.await()
 	finalStatus, err := codec.Canonical.Marshal(status)
 	if err == nil {
 		manifest.Detail, err = codec.Canonical.Marshal(detail)
