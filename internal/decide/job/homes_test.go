@@ -36,6 +36,7 @@ type night struct {
 	readers          []piece.Site // by part of the slice
 	reducers, copies map[int]piece.Site
 	relayed          int // pieces
+	withLayout       int // groups that were committed before any piece existed
 }
 
 func startNight(t *testing.T, seed uint64, family *homes.Family, change func(piece.Site, *order.Bulletin)) *night {
@@ -79,6 +80,7 @@ func (n *night) play(load int64, slice []piece.Part, plan ...piece.Stage) *night
 		n.Reported(site, order.Report{Progress: []order.Progress{{Feed: feed.ID, Mapped: 1, Batches: 1, Sample: samples[len(samples)-1]}}})
 	}
 	n.decide()
+	n.withLayout = len(n.reducers)
 	for g, held := range sample.Held(samples, n.layout.Bounds) {
 		for share, site := range feed.Sites {
 			if n.reducers[g] == "" {
@@ -209,6 +211,16 @@ func TestAStageThatIsNotTheLastReducesAtItsReadersAndSendsNoCopy(t *testing.T) {
 	n := startNight(t, 2, nil, nil).play(8e6, slice, combining, piece.Stage{ID: lookup.ID, Sides: []piece.Side{{From: combining.ID}}})
 	if moved, _ := n.astray(slice); moved > 0 || slices.ContainsFunc(n.parts(), func(p piece.Part) bool { return p.Sites[0] != p.Sites[1] }) {
 		t.Errorf("%d keys moved, and the parts are %v", moved, n.parts())
+	}
+}
+
+func TestAStageWithFewNewRowsIsRoutedWithItsLayoutAndRelaysNoEmptyPiece(t *testing.T) {
+	slice := firstSlice(t, 1).parts()
+	if n := startNight(t, 2, nil, nil).play(0, slice, combining); n.withLayout != n.layout.Groups() || n.relayed > 0 {
+		t.Errorf("%d of %d groups were routed with the layout, and %d pieces are relayed", n.withLayout, n.layout.Groups(), n.relayed)
+	}
+	if n := startNight(t, 2, nil, nil).play(60e6, slice, combining); n.withLayout > 0 {
+		t.Errorf("with many new rows, %d groups were routed before their pieces existed", n.withLayout)
 	}
 }
 

@@ -18,8 +18,8 @@ func (r *Router) commit(st *stage) {
 	m, whole := &st.matching, st.Whole()
 	st.commitAt = r.view.Now() + time.Duration(len(m.queue)/longQueue)*queueRest
 	admit := r.gate(st, r.horizonOf(st))
-	// A few groups are committed before their pieces exist, to save a round trip.
-	few := st.HasFewGroups()
+	// A few groups are committed before their pieces exist, to save a round trip. So are those that lie at their homes.
+	few := st.HasFewGroups() || r.Homing.sendsLittle(st)
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
 	// A driver that has taken over may never have seen this stage final, and knows only that the later one is fed.
 	awaited := st.WasFinal() || slices.ContainsFunc(r.stages, func(later *stage) bool { return later.IsFed() && later.Follows(st.Stage) })

@@ -134,6 +134,17 @@ func (h *Homing) begin(st *stage) {
 	}
 }
 
+// sendsLittle reports whether slices leave a stage so little to send that all its groups would be committed at once anyway.
+func (h *Homing) sendsLittle(st *stage) bool {
+	return st.ReadsSlices() && float64(st.sizes.total)*st.sizes.away <= capacityOf(h.config.Atlas).exchange*littleSent.Seconds()
+}
+
+// goesStraight reports whether a piece has next to no rows, as most have in a stage that reads slices. A relay would only delay its group.
+func (c *cluster) goesStraight(st *stage, o *offer, t tile) bool {
+	link := c.network().links[t.site][o.Reducer]
+	return st.ReadsSlices() && t.size <= slightPiece && o.awaited == 0 && link.Rate > 0 && !link.Shaky
+}
+
 // leastBorn is the share of a group's bytes that a site must have for a colocated stage to reduce it there.
 const leastBorn = 0.9
 

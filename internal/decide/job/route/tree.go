@@ -117,9 +117,17 @@ func (c *cluster) heldBySite(st *stage, g *group, tiles []tile) []int64 {
 // spell follows an offer's tree from its leaves to the reducer. Pieces come to rest before any site that is closed.
 func (c *cluster) spell(st *stage, g *group, o *offer, closed rules.SiteSet) route {
 	spelt, net := route{cover: coverOf(o.tiles)}, c.network()
+	var straight piece.Cover
+	routed := slices.DeleteFunc(slices.Clone(o.tiles), func(t tile) bool {
+		if !c.goesStraight(st, o, t) {
+			return false
+		}
+		spelt.hops, straight = append(spelt.hops, net.hop(t.site, o.Reducer, t.cover, t.size)), straight|t.cover
+		return true
+	})
 	var gather func(site int) []tile
 	gather = func(site int) []tile {
-		carried := tilesAt(o.tiles, site)
+		carried := tilesAt(routed, site)
 		_, merge := c.toSend(st, g, carried)
 		for from, to := range o.Next {
 			if to != site {
@@ -145,7 +153,7 @@ func (c *cluster) spell(st *stage, g *group, o *offer, closed rules.SiteSet) rou
 	}
 	// A reducer is an end even if nothing arrives, as in a stage without input, so that the route fails with it.
 	if arrived := gather(o.Reducer); !closed.Has(o.Reducer) {
-		spelt.ends = append(spelt.ends, tile{site: o.Reducer, cover: coverOf(arrived)})
+		spelt.ends = append(spelt.ends, tile{site: o.Reducer, cover: coverOf(arrived) | straight})
 	}
 	return spelt
 }

@@ -146,6 +146,9 @@ const (
 	leastKept = 0.25
 	// leastPerEdge is about the bytes that one more group's empty pieces, orders and reports take on the links of seven sites.
 	leastPerEdge = 2 << 10
+	// A stage whose new rows would keep all links busy for littleSent at most is committed with its layout, and a piece
+	// of up to slightPiece bytes, which is less than a packet, takes no relay. Source: warm-night.md.
+	littleSent, slightPiece = 500 * time.Millisecond, 512
 	// mostKnown is the most of a part that slices are taken to explain, since the reader's own new rows cannot be told from them.
 	mostKnown = 0.97
 	// twinPatience is how many times as long a difference may take to the twin as a whole copy would on the fastest link,
