@@ -23,6 +23,8 @@ const (
 	// When the queue runs dry, the pace goes this much over the rate, and twice as
 	// much with each further round trip.
 	firstStep = 0.05
+	// A probe of a link that has not been measured for staleAfter begins at staleShare of its rate (journal/warm-night.md).
+	staleAfter, staleShare = 25 * time.Second, 1.0 / 8
 
 	segment    = 1448 // what a packet usually holds
 	framing    = 30   // TLS, and what weights leave out
@@ -56,6 +58,7 @@ type pacer struct {
 	probeFrom   stamp
 	enough      float64 // the flow at which a probe may stop
 	sufficed    bool    // one did, so rate is worth telling though it is not known
+	regaining   bool    // the probe began below the rate, and its pace has yet to reach that
 
 	credit   float64 // bytes that may go now
 	creditAt stamp
@@ -88,6 +91,9 @@ func (p *pacer) probe(now stamp, enough float64) {
 		// links at once. Behind one slow uplink, their first round trip alone would hold up every message for seconds.
 		if !p.known && p.rate == firstRate {
 			p.rate, p.pace = leastRate, leastRate
+		} else if p.known && now-p.measuredAt > staleAfter && float64(p.inFlight()) < staleShare*float64(p.window()) {
+			// It may have fallen meanwhile. One window at the old rate would then hold up the ledger and all orders for seconds.
+			p.pace, p.regaining = max(leastRate, staleShare*p.rate), true
 		}
 	}
 }
@@ -115,7 +121,10 @@ func (p *pacer) hear(now stamp, r report) {
 	p.path.recalibrate(now, p.target(), p.rate, p.inFlight() > p.window())
 	// Rising smoothly overshoots about half as far as rising in steps.
 	smooth := p.pace * math.Pow(rampGain, float64(elapsed)/float64(max(p.roundTrip(), leastRampStep)))
-	p.pace = max(leastRate, min(p.rate*p.gain(), max(smooth, p.rate)))
+	if p.regaining = p.regaining && p.probing(now) && smooth < p.rate; !p.regaining {
+		smooth = max(smooth, p.rate)
+	}
+	p.pace = max(leastRate, min(p.rate*p.gain(), smooth))
 }
 
 func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {

@@ -143,6 +143,21 @@ func TestAProbeMeasuresAnIdleLinkAndStops(t *testing.T) {
 	})
 }
 
+func TestAProbeDoesNotSwampALinkThatHasFallenWhileItWasIdle(t *testing.T) {
+	eachModel(t, 8, func(t *testing.T, m *model, rtt time.Duration) {
+		s := m.senders[0]
+		m.run(3*time.Second + 25*rtt)
+		s.offers = 0
+		m.run(time.Minute)
+		m.rate /= 12
+		s.probe(m.now, math.Inf(1))
+		if _, longest := m.run(10 * time.Second); longest > 500*time.Millisecond+2*rtt {
+			t.Errorf("the queue grew to %v", longest)
+		}
+		m.requireRate(t, m.rate)
+	})
+}
+
 // A site probes all its links at once. If their queue outlasted a ping, every session would be given up together.
 func TestFirstProbesDoNotSwampAnUplink(t *testing.T) {
 	m := newModel(1.5, slices.Repeat([]time.Duration{250 * time.Millisecond}, 8)...)
