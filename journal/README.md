@@ -77,6 +77,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [A cold night on 71 machines](cold-night-at-size.md): where the time goes; 3.6 times the limit at real rates, by a head of tiny maps and a tail of large combines, and 1.26 times when links bind
 - [Where the time goes in `warehouse`](warehouse-where-the-time-goes.md): 108 s when cold and 57 with copies; machines mostly wait for one chain of jobs
+- [A shorter chain in the warm night](warm-night.md): rounds of consensus, tiny sends behind large ones and two wrong guesses of the planner; why no job begins on unpublished input
 - [`warehouse` on separate machines](warehouse-at-size.md): the scripts, what differs from one machine, and the disks that a terabyte needs
 - [The night of 1 TB](terabyte-night.md): all answers right on 100 machines, in half the time and under half the CPU; fast links are still under half full
 - [The night of 3 TB](three-terabytes.md): time grew in proportion and CPU time faster; the six largest answers were not checked

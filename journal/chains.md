@@ -56,7 +56,7 @@ The column by which later jobs divide the output would be a better guess, but is
 **The gain without a copy has not been measured.** A test shows that such a job reads its slices, and that the next one reads its output in place. In two trials of whole days,
 braid began the slices by itself. The first trial predated the fix that lets small jobs plan with slices. In the second, other work starved the cores, and no slice was ready in time.
 
-An output that is guessed to have under 64 KiB stays at home. So a wrong guess loses the gain, as in `warehouse`, where `stg_payments` is taken for 31 bytes and has 3 MB. That guess has not been traced.
+An output that is guessed to have under 64 KiB stays at home. So a wrong guess loses the gain, as it did in `warehouse`, where `stg_payments` was taken for 31 bytes and has 3 MB ([since mended](warm-night.md)).
 
 A second column of the key breaks ties, so that a hot key can have many groups. A statement that writes many partitions stays at home, or each of its files would have rows of them all.
 
