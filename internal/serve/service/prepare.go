@@ -169,7 +169,7 @@ func (p *preparer) resolve(ctx context.Context, name string, given tabledb.JobID
 			return table, j, err
 		}
 	}
-	if given != "" { // the job's write will show whether a created table is still current, and its pin whether an output is still there
+	if isJobID(string(given)) { // the job's write will show whether a created table is still current, and its pin whether an output is still there
 		if j, err = p.from.Job(ctx, given); err == nil && j.State == ledger.Finished && (j.Creates != nil || mayHaveOutput(j)) {
 			return table, j, nil
 		}
