@@ -25,3 +25,4 @@ Most tests of package `ledger` are unchanged, but for their fixture. It now writ
 | M620 | On real processes, in the place of a test of the outbox | It still shows |
 | M2844 | Both jobs must wait while the small rack is down, and both failures are reported once it is back | That rack may have most of the log's voters. The verdict is the same. **Before, the control's failure was reported without that rack** |
 | `TestALoadThatIsUpsetHalfWay…`, its last part | The loader is held before it converts, where its node was stopped before the commit | A drop now needs that node's answer. It still falls between the load's beginning and its commit |
+| `TestASmallLoadTakesFourRoundsOfConsensus` | One round, which publishes it | Stricter |

@@ -20,8 +20,8 @@ const (
 	// preparedKey has the last Epoch for which all tables have been prepared. A slash and a table's id follow it in that table's key.
 	preparedKey = "prepared"
 
-	lostLog      = "the site has lost its record of its newest loads with its disks; load its recent files again first"
-	lostByLedger = "the ledger was restored without what some of the site's loads relied on; load those files again first"
+	lostLog      = "the site has lost its record of its newest loads with its disks; load its recent files again"
+	lostByLedger = "the ledger was restored without what some of the site's loads relied on; load those files again"
 )
 
 // An Epoch is a stretch of a log's history in which neither it nor the ledger has lost a write.

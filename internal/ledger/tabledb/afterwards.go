@@ -107,7 +107,7 @@ func (in *Intake) twinsOf(ctx context.Context, now Table, loads []Load) (partiti
 	for _, s := range offer.Sources {
 		if own, twin := brought[s.content()], c.byContent[s.content()]; twin != nil && twin.load.FirstVersion() < publishedIn(now, own) {
 			partitions = append(partitions, s.Partition)
-			why = fmt.Sprintf("%s has the same bytes as %s, and neither site had heard of the other's; if that is one file, first `%s`",
+			why = fmt.Sprintf("%s has the same bytes as %s, and neither site had heard of the other's; if that is one file, run `%s`",
 				own.ID, twin.describe(), DropCommand(now.Name, LoadPartition{own.ID, s.Partition}))
 		}
 	}

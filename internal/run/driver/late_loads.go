@@ -90,6 +90,9 @@ func repaymentKey(table string, site piece.Site) tabledb.Shortfall {
 
 // repayment says what would end the wait for a site's failed loads into some dates. It tells of one loader's, and of the next once those are settled.
 func repayment(table string, site piece.Site, owing []tabledb.Owing, dates []string) string {
+	if i := slices.IndexFunc(owing, func(o tabledb.Owing) bool { return o.Why != "" }); i >= 0 { // no command has failed, so there is none to repeat
+		return fmt.Sprintf("at site %s, %s, and then run `%s` there; ", site, owing[i].Why, tabledb.ForgoCommand(table, "", owing[i].Partition))
+	}
 	if len(owing) == 0 || owing[0].Loader == "" {
 		return fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds; if the job still waits, or to do without its files, run `%s`; ",
 			site, tabledb.ForgoCommand(table, "", dates[:min(len(dates), remediedAtOnce)]...))

@@ -11,9 +11,9 @@ import (
 	"braid/internal/run/load"
 )
 
-// A load of one partition makes four writes to the ledger, and reads nothing from its leader.
+// A load of one partition reads nothing from the ledger's leader. Its site then publishes it in one write, which a busy or dark site puts off.
 // A node's upkeep can only add rounds, so the count is that of the best try.
-func TestASmallLoadTakesFourRoundsOfConsensus(t *testing.T) {
+func TestASmallLoadTakesOneRoundOfTheLedger(t *testing.T) {
 	s := &site{t: t, pool: kernel.NewPool(kernel.Config{Dir: t.TempDir()})}
 	t.Cleanup(s.pool.Close)
 	s.Cluster = labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{"BRAID_LOG=debug"}})
@@ -29,7 +29,7 @@ func TestASmallLoadTakesFourRoundsOfConsensus(t *testing.T) {
 					t.Fatalf("a load at %s added %d rows: %v", at, done.Rows, err)
 				}
 			})
-			if len(rounds) != 4 {
+			if len(rounds) != 1 {
 				return fmt.Errorf("a load at %s takes these rounds:\n%s", at, rounds)
 			}
 			return nil
