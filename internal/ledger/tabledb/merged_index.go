@@ -19,12 +19,11 @@ import (
 // offers its whole folder every time needs those of all its files.
 const decodedFiles = 200_000
 
-// A sieve has the low halves of the hashes by which an offer's files and their other versions find each other.
+// A sieve has the low halves of the hashes by which an offer's files and their other versions find each other. It never changes, since lists are sifted side by side.
 type sieve struct {
 	marks []uint32 // sorted
-	// most is how many files with one mark a comparison would use.
-	most       int
-	partitions func(name string) bool
+	// most is how many files with one mark, in one partition, a comparison would use.
+	most int
 }
 
 // eachMark leaves out RealFolder, which every file of a shipper has.
@@ -42,7 +41,7 @@ func sieveOf(offer Offer) *sieve {
 	if len(offer.Replace) > 0 {
 		return nil
 	}
-	s := &sieve{most: mostCandidates + len(offer.Present) + len(offer.Sources), partitions: offer.partitions().Has}
+	s := &sieve{most: mostCandidates + len(offer.Present) + len(offer.Sources)}
 	hashes := slices.Clone(offer.Present)
 	for _, source := range offer.Sources {
 		s.marks, hashes = slices.AppendSeq(s.marks, source.eachMark), append(hashes, source.Fingerprint.Narrower...)
@@ -70,15 +69,15 @@ func (s *sieve) meets(marks []uint32) bool {
 // sift keeps the order of a load's sources, which has the newest first.
 func (s *sieve) sift(load Load, sources []Source) (kept []Source) {
 	type use struct {
-		mark   uint32
-		beside bool
+		mark      uint32
+		partition string
 	}
 	used := map[use]int{}
 	for _, source := range sources {
 		keeps := false
 		for mark := range source.eachMark {
 			if s.has(mark) && load.Has(source.Partition) {
-				u := use{mark, s.partitions(source.Partition)}
+				u := use{mark, source.Partition}
 				used[u]++
 				keeps = keeps || used[u] <= s.most
 			}
