@@ -1,0 +1,68 @@
+package ledger_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
+)
+
+func shipped(n int) tabledb.Source {
+	return at(uint64(1+n)*0x9e3779b97f4a7c15, "day=1", fmt.Sprint("rows ", n))
+}
+
+// shipBatches has site a confirm so many batches of 40 loads, and publish them.
+func (f fixture) shipBatches(count int) {
+	keep := func(_ context.Context, _ piece.Owner, _ []piece.Column, rows []tabledb.Stretch) (splits []piece.Split, _ error) {
+		for _, s := range rows {
+			splits = append(splits, s.Split)
+		}
+		return splits, nil
+	}
+	f.add("a", plainly, at(1, "day=1", "first"))
+	for n := range 40 * count {
+		if f.confirm("a", plainly, shipped(n)); n%40 == 39 {
+			s := ok(f.Log.Publishing.Read(f.ctx, tabledb.TableID("t")))
+			ok(0, f.Log.Batches().Make(f.ctx, keep, s.Table, s.Unpublished()))
+			ok(0, f.Log.Publisher.Flush(f.ctx, s.Tail.ID))
+		}
+	}
+	f.same(len(f.table().Loads), 1+count)
+}
+
+func TestANewFileIsComparedWithNoBatchsListAndALoadedOneIsFound(t *testing.T) {
+	f := setUp(t)
+	f.shipBatches(3)
+	ok(f.offer("a", plainly, shipped(1000)))
+	before := f.disks.Reads()
+	f.same(len(ok(f.offer("a", plainly, shipped(1001))).Sources), 1)
+	f.same(f.disks.Reads(), before)
+
+	moved := shipped(50)
+	moved.Fingerprint.Paths, moved.ID = []uint64{7}, piece.Name("moved")
+	f.same(ok(f.offer("a", plainly, shipped(50))).ID, "")
+	f.is(errOf(f.offer("a", plainly, moved)), core.ErrInvalid)
+	f.is(errOf(f.offer("b", plainly, moved)), core.ErrInvalid)
+}
+
+// M3650. It needs the race detector to fail every time.
+func TestLoadersThatOfferFilesOfSeveralBatchesShareNothingThatChanges(t *testing.T) {
+	f := setUp(t)
+	f.shipBatches(3)
+	var loaders sync.WaitGroup
+	for n := range 8 {
+		loaders.Go(func() {
+			begun := ok(f.Log.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{shipped(n), shipped(40 + n), shipped(80 + n), shipped(1000 + n)}}))
+			if len(begun.Sources) != 1 {
+				t.Errorf("%d files are new, want 1", len(begun.Sources))
+			}
+			ok(f.commit(begun, numbers))
+		})
+	}
+	loaders.Wait()
+	f.same(f.rows("t"), 1+120+8)
+}
