@@ -169,8 +169,16 @@ func TestSeatsAtASiteFollowItsSizeAndRacks(t *testing.T) {
 	for i, rack := range []string{"x", "x", "x", "y", "y", "z", ""} {
 		r = append(r, mesh.Member{Node: piece.Node(fmt.Sprint("a/", i)), Rack: rack, Alive: true, Voter: i == 0})
 	}
-	if got, want := r.founders("a/1"), []piece.Node{"a/2", "a/3", "a/5", "a/6", "a/4"}; !slices.Equal(got, want) {
+	if got, want := r.founders("a/1"), []piece.Node{"a/2", "a/3", "a/5", "a/6", "a/0"}; !slices.Equal(got, want) {
 		t.Errorf("the founders are %v, want %v", got, want)
+	}
+	stuck := []health{
+		{Standing: Standing{Member{Seat: 1, Node: "a/0"}, Serving}, Leader: true},
+		{Standing: Standing{Member{Seat: 2, Node: "a/1"}, Serving}},
+		{Standing: Standing{Member{3, "a/2", true}, Learning}, For: deadAfter},
+	}
+	if _, short := r[:5].seating(stuck); !short {
+		t.Error("a learner that makes no progress keeps other nodes from trying")
 	}
 	// Five voters are on three nodes of one rack and two of another, and the leader is in the first.
 	var members []health

@@ -56,12 +56,17 @@ func (r roster) rackMates(node piece.Node, among []piece.Node) int {
 // free lists the live nodes that could join some members, the best first. The lead and the ledger's voter have enough to do.
 func (r roster) free(members []piece.Node, lead piece.Node) (nodes []piece.Node) {
 	able := slices.DeleteFunc(slices.Clone(r), func(m mesh.Member) bool { return !m.Alive || m.Draining || slices.Contains(members, m.Node) })
-	mates := map[piece.Node]int{}
+	mates, rackSizes := map[piece.Node]int{}, map[string]int{}
 	for _, m := range able {
 		mates[m.Node] = r.rackMates(m.Node, members)
 	}
+	for _, m := range r {
+		if m.Rack != "" { // if one rack must have most votes, it is the largest
+			rackSizes[m.Rack]++
+		}
+	}
 	slices.SortStableFunc(able, func(a, b mesh.Member) int {
-		return cmp.Or(mates[a.Node]-mates[b.Node], rank(a.Node != lead)-rank(b.Node != lead), rank(!a.Voter)-rank(!b.Voter))
+		return cmp.Or(mates[a.Node]-mates[b.Node], rackSizes[b.Rack]-rackSizes[a.Rack], rank(a.Node != lead)-rank(b.Node != lead), rank(!a.Voter)-rank(!b.Voter))
 	})
 	for _, m := range able {
 		nodes = append(nodes, m.Node)
@@ -83,8 +88,7 @@ func (r roster) founders(lead piece.Node) (nodes []piece.Node) {
 // seating decides the next change, or else whether a learner should be added. To move a seat, it adds a voter and then removes one.
 func (r roster) seating(members []health) (step Step, short bool) {
 	var staying []piece.Node
-	var voters []health
-	learning := false
+	var voters, learners []health
 	for _, h := range members {
 		switch {
 		case !h.Leader && h.gone(), h.Learner && h.Leaving:
@@ -92,20 +96,37 @@ func (r roster) seating(members []health) (step Step, short bool) {
 		case h.Learner && h.Phase == Serving:
 			step = Step{promote, h.Member}
 		case h.Learner:
-			learning = true
+			learners = append(learners, h)
 		default:
 			if voters = append(voters, h); !h.Leaving {
 				staying = append(staying, h.Node)
 			}
 		}
 	}
-	if step.Act != 0 || learning || len(voters) == 0 {
+	if step.Act != 0 || len(voters) == 0 {
 		return step, false
 	}
-	free := r.free(staying, "")
-	if len(free) > 0 && len(staying) < r.wanted() {
-		return Step{}, true
+	taken := slices.Clone(staying)
+	for _, h := range learners {
+		taken = append(taken, h.Node)
 	}
+	// A learner that makes no progress, as on a disk that hangs, must not keep another node from trying.
+	stuck := slices.IndexFunc(learners, func(h health) bool { return h.For >= deadAfter })
+	coming := count(learners, func(h health) bool { return h.For < deadAfter })
+	free := r.free(taken, "")
+	switch {
+	case len(free) > 0 && len(staying)+coming < r.wanted():
+		return Step{}, true
+	case stuck >= 0 && len(staying) >= r.wanted() && learners[stuck].For >= lostAfter:
+		return Step{remove, learners[stuck].Member}, false
+	case len(learners) == 0:
+		return r.trimming(voters, staying, free)
+	}
+	return Step{}, false
+}
+
+// trimming takes away a vote that is leaving or surplus, or else asks for a learner in an emptier rack. It waits while any voter is in doubt.
+func (r roster) trimming(voters []health, staying, free []piece.Node) (_ Step, short bool) {
 	if len(staying) == 0 || slices.ContainsFunc(voters, func(h health) bool { return h.Phase != Serving }) {
 		return Step{}, false
 	}

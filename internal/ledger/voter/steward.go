@@ -117,6 +117,9 @@ func (s *steward) change(ctx context.Context, step Step) (_ MemberList, done boo
 	if err == nil {
 		s.learn(report.MemberList)
 	}
+	if err == nil && step.Act == remove && s.config.group == siteGroup { // it may be asked at once, but after the others
+		s.invited[step.Member.Node] = time.Now().Add(-inviteAgainAfter)
+	}
 	if err == nil && step.Act == add {
 		s.invited[step.Member.Node] = time.Now()
 		err = s.invite(ctx, step.Member, report.MemberList)
@@ -210,6 +213,10 @@ func (s *steward) firstFree(ctx context.Context, nodes []piece.Node, members []h
 	answers := s.greet(ctx, nodes, greeting{}, nil)
 	// A node that has been tried goes after those that have not.
 	slices.SortStableFunc(nodes, func(a, b piece.Node) int { return s.invited[a].Compare(s.invited[b]) })
+	if s.config.group == siteGroup { // one that has yet to give up its last seat may be waiting for its disk
+		isRid := func(n piece.Node) bool { return answers[n].Seat == 0 || answers[n].Lost }
+		slices.SortStableFunc(nodes, func(a, b piece.Node) int { return rank(isRid(a)) - rank(isRid(b)) })
+	}
 	for _, node := range nodes {
 		if answers[node].Phase != Silent {
 			return node, true
