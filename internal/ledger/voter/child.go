@@ -90,7 +90,9 @@ func runChild(text string) error {
 	}
 	go calls.ServeConn(pipes{orphanReader{os.NewFile(uintptr(syscall.Stdin), "the pipe from the node")}, os.Stdout})
 
-	wal.SegmentSizeBytes = logSegmentBytes
+	if orders.Group == ledgerGroup {
+		wal.SegmentSizeBytes = logSegmentBytes
+	}
 	appliedPath := filepath.Join(filepath.Dir(orders.Dir), appliedFile)
 	noted, unread := readApplied(appliedPath)
 	if !orders.Alone { // which neither votes nor confirms

@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"braid/internal/base/durable"
 	"braid/internal/base/look"
@@ -37,6 +38,9 @@ const diskVersion = 1
 
 // logSegmentBytes is the size of each file of etcd's log. Etcd would set aside twice 64 MB.
 const logSegmentBytes = 8 << 20
+
+// A site's log has smaller files, since a node that goes on alone writes two more copies, perhaps on a disk that has only its reserve left.
+func init() { wal.SegmentSizeBytes = 1 << 20 }
 
 // unreadRemedy is for a small file that cannot be read, and that a node can do without.
 const unreadRemedy = "try again or, if that file is lost for good, delete it"
