@@ -49,7 +49,7 @@ func TestAFullLedgerRefusesOnlyNewWorkAndRecovers(t *testing.T) {
 	c.Must(os.WriteFile(rows, []byte("k\n1\n"), 0o600))
 	c.Must(says("the ledger is full", "load", "t", rows)())
 	c.Must(says("the ledger is full", "load", "first", rows)())
-	c.Must(says("has yet to reach the ledger", "forgo", "first", "--patience", "1s")()) // a new table takes no room in it
+	c.Must(says("table first: not found", "forgo", "first", "--profile", c.Profile("c"))()) // a new table takes no room in it
 
 	// A repeated request is not new work, and nor is anything that makes room.
 	_, err := client.Submit(c.Context(), first)
@@ -62,6 +62,7 @@ func TestAFullLedgerRefusesOnlyNewWorkAndRecovers(t *testing.T) {
 	c.Must(says("but one has failed", "forgo", "t", "day=1")()) // the refused load is owed
 	c.Do("b", "forgo", "t")
 	c.Must(says("but one has failed", "forgo", "first", "day=1")())
+	labtest.Eventually(t, says("^jobs no longer wait", "forgo", "first", "--profile", c.Profile("c"))) // the ledger has heard of it by now
 	c.Check(c.Submit("b", "SELECT sum(k) FROM t"))
 	labtest.Eventually(t, func() error {
 		for _, n := range c.Nodes("") {

@@ -12,6 +12,7 @@ import (
 	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
+	"braid/internal/storage/keep"
 )
 
 // siteLogMemo is the folder beside the node's certificates by which it tells an old copy of its site's log.
@@ -38,6 +39,7 @@ func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *vot
 		return nil, nil, fmt.Errorf("start the site's log: %w", err)
 	}
 	book.Log = sitelog.New(siteLog.Store(), &book.TableDB)
+	book.Log.Publishing.CheckRoom = func(ctx context.Context) error { return keep.CheckLedgerQuota(ctx, book) }
 	book.Log.InReach = func() bool {
 		sites := m.Sites()
 		dark := tabledb.Except(sites, func(s piece.Site) bool { return s == m.Self().Site() || m.Reachable(s) })

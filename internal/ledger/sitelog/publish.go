@@ -20,6 +20,9 @@ const loadsAtOnce = 128
 
 // A Publisher is a node's tabledb.Publisher.
 type Publisher struct {
+	// CheckRoom, if set, must pass before the ledger is told of a table that it lacks. A table's failures take little room, but there is no end of new tables.
+	CheckRoom func(context.Context) error
+
 	log    *Log
 	ledger tabledb.Publications
 	// turns has a core.Latch for each table, since a node's second write would only lose to its first.
@@ -100,6 +103,11 @@ func (p *Publisher) Flush(ctx context.Context, table string) error {
 
 // publish makes one write, which may leave some loads for the next.
 func (p *Publisher) publish(ctx context.Context, s Standing) (tabledb.Grant, error) {
+	if s.Table.Name == "" && p.CheckRoom != nil {
+		if err := p.CheckRoom(ctx); err != nil {
+			return s.Grant, err
+		}
+	}
 	next := tabledb.Publication{Tail: s.Tail, Loads: s.Unpublished(), UpTo: s.Tail.Changed, LedgerEra: s.ledgerEra}
 	if n := len(next.Loads); n > 1 {
 		batches, err := p.log.Batches().List(ctx, s.Tail.ID)
