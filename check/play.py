@@ -400,6 +400,8 @@ class Run:
         self.shift.sites.remove(site)
         self.survivors = [node for node in self.world.nodes() if seconds or not node.startswith(site)]
         self.renew_patience()
+        if seconds:
+            loaders.forgo_lost_log(self.client, site)
         self.read_all()
         history = self.history()
         if not any(history.is_doomed(job) for _, job in history.table_states[-1].tables.values()):

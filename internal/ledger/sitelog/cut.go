@@ -29,6 +29,8 @@ type Cut struct {
 	Made  bool           `cbor:"2,keyasint,omitempty"`
 	After piece.Position `cbor:"3,keyasint,omitempty"`
 	End   piece.Position `cbor:"4,keyasint,omitempty"`
+	// Loads counts those, since a restore or a new epoch may take some out of the log.
+	Loads int `cbor:"8,keyasint,omitempty"`
 	// Awaited were open when the job first asked. It waits for no later ones, so loads that never stop cannot hold it.
 	Awaited []AwaitedLoad `cbor:"5,keyasint,omitempty"`
 	// Owed says that it has waited for a debt.
@@ -100,8 +102,10 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 		cut, tail, err := c.Read(ctx, key)
 		if err != nil {
 			return nil, err
+		} else if cut.HasLeft(tail) {
+			return nil, errors.New("its log no longer has the job's newest loads")
 		} else if cut.Made {
-			return cut.loadsIn(tail)
+			return cut.loadsIn(tail), nil
 		}
 		if !c.log.Log.Store.Watch(ctx, key.String(), int64(tail.Position), func(*clientv3.Event) bool { return true }) {
 			ctxtime.Sleep(ctx, kv.RetryPause)
@@ -115,14 +119,11 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 }
 
 // HasLeft reports whether the log no longer has all the loads of a cut that has been made.
-func (c Cut) HasLeft(tail tabledb.Tail) bool { return c.End > c.After && tail.Gate.Trimmed > c.After }
+func (c Cut) HasLeft(tail tabledb.Tail) bool { return len(c.loadsIn(tail)) != c.Loads }
 
-func (c Cut) loadsIn(tail tabledb.Tail) ([]tabledb.Load, error) {
-	if c.HasLeft(tail) {
-		return nil, errors.New("its log no longer has the job's newest loads")
-	}
+func (c Cut) loadsIn(tail tabledb.Tail) []tabledb.Load {
 	loads := tail.After(c.After)
-	return slices.Clip(loads[:len(loads)-len(tail.After(max(c.End, c.After)))]), nil
+	return slices.Clip(loads[:len(loads)-len(tail.After(max(c.End, c.After)))])
 }
 
 // All gives the attempt of every cut.

@@ -341,7 +341,7 @@ func (c *cutting) findEnd(ctx context.Context) error {
 		c.outdated = len(left) > 0 && left[0].Positions.Last <= c.Overtook
 	}
 	if len(fitting) > 0 {
-		c.cut.End = fitting[len(fitting)-1].Positions.Last
+		c.cut.End, c.cut.Loads = fitting[len(fitting)-1].Positions.Last, len(fitting)
 	}
 	return nil
 }
