@@ -14,6 +14,8 @@ const (
 	// A site has a gateway for each other site, since a fast link each way is as much as a small machine can
 	// carry beside its tasks (journal/busy-gateways.md). The least leaves spares, and the most keeps notices short.
 	leastGateways, mostGateways = 4, 12
+	// A large site has more, among which to share its fastest links.
+	nodesPerGateway = 3
 	// rivalsAsked is how many absent nodes a lead asks, each beat, whether they follow another.
 	rivalsAsked = 4
 	// stallLimit is the gap in its own beats after which a lead doubts that it is still followed.
@@ -95,7 +97,7 @@ func contactOf(member Member) contact { return contact{Node: member.Node, Addr: 
 // chooseGateways keeps those that live, and spares the lead if it can.
 func (v *view) chooseGateways(old []contact) []contact {
 	var chosen []contact
-	wanted := min(max(len(v.sites())-1, leastGateways), mostGateways)
+	wanted := min(max(len(v.sites())-1, leastGateways, len(v.roster)/nodesPerGateway), mostGateways)
 	consider := func(member Member) {
 		c := contactOf(member)
 		if member.Alive && !member.Draining && c.Addr != "" && c.Node != v.self.Node && len(chosen) < wanted && !slices.Contains(chosen, c) {

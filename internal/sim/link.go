@@ -107,7 +107,7 @@ func (l *link) watch() {
 func (l *link) show() {
 	seen := l.seen
 	for _, n := range l.from.nodes {
-		if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] {
+		if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] > 0 {
 			p.after(0, func() { p.measured(l.to.name, seen) })
 		}
 	}

@@ -126,7 +126,7 @@ type shift struct {
 	session uint64
 	since   time.Duration
 	runs    map[uint64]*run
-	carries map[piece.Site]bool
+	carries map[piece.Site]int // how many carriers each of its links has
 }
 
 func (n *node) start() {
@@ -201,7 +201,7 @@ func (p *process) keepUp() {
 func (p *process) serve(t *leadership) {
 	near, far := p.dial(p, t.process)
 	p.sessions++
-	s := &shift{end: near, lead: t, session: p.sessions, since: p.now, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}
+	s := &shift{end: near, lead: t, session: p.sessions, since: p.now, runs: map[uint64]*run{}, carries: map[piece.Site]int{}}
 	near.broke = func() {
 		p.shift = nil
 		for _, id := range slices.Sorted(maps.Keys(s.runs)) {
@@ -282,7 +282,7 @@ func (p *process) tell() {
 
 func (s *shift) obey(d lead.Directive) {
 	for _, to := range slices.Sorted(maps.Keys(d.Carry)) {
-		s.carries[to] = true
+		s.carries[to] = d.Carry[to].Of
 		s.site.links[s.byName[to].number].remeasure()
 	}
 	for _, id := range d.Pause {
@@ -350,11 +350,14 @@ func (p *process) release(r lead.Release) {
 
 // measured tells the lead of a link that this node carries.
 func (p *process) measured(to piece.Site, link order.Link) {
-	if p.shift == nil || !p.shift.carries[to] {
+	if p.shift == nil || p.shift.carries[to] == 0 {
 		return
 	}
 	if p.news.Links == nil {
 		p.news.Links = map[piece.Site]order.Link{}
+	}
+	if of := int64(p.shift.carries[to]); of > 1 { // the link has one queue here, so each sees an equal share
+		link.Rate, link.Flow, link.Begun = link.Rate/of, link.Flow/of, link.Begun/of
 	}
 	p.news.Links[to] = link
 	p.tell()

@@ -39,8 +39,8 @@ func (s *wildScheduler) onceIn(period, elapsed time.Duration) bool {
 
 func (s *wildScheduler) Admit(v lead.View, p lead.Proposals, elapsed time.Duration) {
 	for to := range v.Sites().All() {
-		if carrier := v.Carrier(to); v.Nodes().Len() > 0 && (carrier == nil || v.IsFull(carrier) || s.onceIn(20*time.Second, elapsed)) {
-			p.Carry(to, anyOf(s.world, v.Nodes()))
+		if carriers := v.Carriers(to); v.Nodes().Len() > 0 && (len(carriers) == 0 || slices.ContainsFunc(carriers, v.IsFull) || s.onceIn(20*time.Second, elapsed)) {
+			p.Carry(to, slices.Compact([]*lead.Node{anyOf(s.world, v.Nodes()), anyOf(s.world, v.Nodes())})...)
 		}
 	}
 	if s.meddle(v, p, elapsed); s.chance(25) {
@@ -69,8 +69,8 @@ func (s *wildScheduler) Dispatch(v lead.View, p lead.Proposals, elapsed time.Dur
 
 func (s *wildScheduler) start(v lead.View, p lead.Proposals, w *lead.Work) {
 	n, way := anyOf(s.world, v.Nodes()), pick(s.rng, []lead.Way{lead.InSlot, lead.InSlot, lead.InSlot, lead.InSlot, lead.Aside, lead.FromMemory})
-	if w.Op() == lead.Send {
-		n, way = v.Carrier(w.To()), lead.OverLink
+	if carriers := v.Carriers(w.To()); w.Op() == lead.Send && len(carriers) > 0 {
+		n, way = pick(s.rng, carriers), lead.OverLink
 	}
 	if r := p.Start(w, n, way); r != nil {
 		s.seenWork, s.seenNodes, s.seenTasks = append(s.seenWork, w), append(s.seenNodes, n), append(s.seenTasks, r)

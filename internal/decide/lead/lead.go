@@ -92,7 +92,7 @@ func New(c Config) *Lead {
 		runs:     map[uint64]*TaskRun{},
 		repairs:  repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
 		recovery: recovery{memos: map[piece.Owner]*SavedMemo{}, found: map[piece.Owner]time.Duration{}},
-		links:    links{carriers: map[piece.Site]*Node{}, measured: map[piece.Site]order.Link{}},
+		links:    links{carriers: map[piece.Site][]carrier{}, measured: map[piece.Site]order.Link{}},
 	}
 	l.Replicas, l.lookups = replica.New(replicaSite{l}), lookups{lead: l, uses: map[piece.Owner]*use{}, reads: map[piece.Owner][]piece.Owner{}}
 	return l

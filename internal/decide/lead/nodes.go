@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
-	"braid/internal/decide/order"
 	"braid/internal/decide/replica"
 )
 
@@ -33,15 +32,6 @@ type Node struct {
 
 	answered uint64 // the last lookup
 	draining bool
-}
-
-// links has the site's outgoing links. One node carries all of a link's traffic,
-// so that one queue can order it and one pacer can time it.
-type links struct {
-	sites    []piece.Site
-	gateways []piece.Node
-	carriers map[piece.Site]*Node
-	measured map[piece.Site]order.Link
 }
 
 // Members gives every node that the site has had, those of them that other
@@ -89,9 +79,8 @@ func (l *Lead) Heard(name piece.Node, news News) {
 		l.spare(n)
 	}
 	for _, to := range slices.Sorted(maps.Keys(news.Links)) {
-		if l.links.carriers[to] == n {
-			l.Scheduler.Hear(LinkMeasured{to, l.links.measured[to], news.Links[to]})
-			l.links.measured[to] = news.Links[to]
+		if was := l.links.measured[to]; l.links.hear(n, to, news.Links[to]) {
+			l.Scheduler.Hear(LinkMeasured{to, was, l.links.measured[to]})
 		}
 	}
 }
@@ -151,7 +140,7 @@ func (l *Lead) Left(name piece.Node) {
 	n := l.nodes[at]
 	l.nodes = slices.Delete(l.nodes, at, at+1)
 	l.Replicas.Left(name)
-	maps.DeleteFunc(l.links.carriers, func(_ piece.Site, carrier *Node) bool { return carrier == n })
+	l.links.leave(n)
 	for key := range n.holds {
 		l.drop(n, key)
 	}

@@ -91,7 +91,7 @@ const (
 	InSlot     Way = iota
 	Aside          // beside the node's slots, with little memory
 	FromMemory     // a map's output, by a node that remembers its recipe; it takes no slot
-	OverLink       // a send, by the link's carrier
+	OverLink       // a send, by a carrier of the link
 )
 
 // Start runs some work on a node. If it is being computed already, the tasks race: either's files
@@ -125,7 +125,7 @@ func (p Proposals) checkWay(w *Work, n *Node, way Way) string {
 	switch op := w.key.op; {
 	case way == OverLink && op == Send:
 		// Sends cannot race: the second would only queue behind the first, on the scarcest thing that there is.
-		return cmp.Or(unless(p.l.links.carriers[w.key.to] == n, "the node does not carry the link"), unless(len(w.runs) == 0, "the file is on its way"))
+		return cmp.Or(unless(slices.Contains(p.l.links.nodes(w.key.to), n), "the node does not carry the link"), unless(len(w.runs) == 0, "the file is on its way"))
 	case way == FromMemory && op == Map:
 		return unless(w.recipe() != piece.ID{}, "the map has no recipe")
 	case way == Aside && op.Computes():
@@ -223,26 +223,24 @@ func (p Proposals) Warn(j *Job, of order.Shortage) { j.shortage, j.dirty = of, t
 // Evict deletes an owner's unsynced files, as a restart of every node would.
 func (p Proposals) Evict(owner piece.Owner) { p.l.discardScratch(owner) }
 
-// Carry gives the link to a site to a gateway, or with nil to nobody.
-func (p Proposals) Carry(to piece.Site, n *Node) {
+// Carry gives the link to a site to some gateways, or to nobody.
+func (p Proposals) Carry(to piece.Site, nodes ...*Node) {
 	k := &p.l.links
-	if n == nil {
-		delete(k.carriers, to)
-	} else if p.accept("carry", p.checkNode(n), unless(slices.Contains(k.gateways, n.name), "the node is no gateway"),
-		unless(to != p.l.Site && slices.Contains(k.sites, to), "there is no such link")) {
-		if k.carriers[to] = n; n.directive.Carry == nil {
-			n.directive.Carry = map[piece.Site]order.Link{}
+	for i, n := range nodes {
+		if !p.accept("carry", p.checkNode(n)) || !p.accept("carry", unless(slices.Contains(k.gateways, n.name), "the node is no gateway"),
+			unless(slices.Index(nodes, n) == i, "the node is named twice"), unless(to != p.l.Site && slices.Contains(k.sites, to), "there is no such link")) {
+			return
 		}
-		n.directive.Carry[to] = k.measured[to]
 	}
+	k.give(to, nodes)
 }
 
 // Probe has the carriers measure the links to some sites, if those are idle, with up to so many bytes a second.
 // Those that were fast are measured less often. Afresh says that only the last second's measurements still count.
 func (p Proposals) Probe(sites []piece.Site, rate, fast int64, afresh bool) {
 	for _, to := range sites {
-		if carrier := p.l.links.carriers[to]; carrier != nil {
-			d := &carrier.directive
+		for _, n := range p.l.links.nodes(to) {
+			d := &n.directive
 			d.Probed, d.Probe, d.Fast, d.Afresh = append(d.Probed, to), rate, fast, afresh
 		}
 	}

@@ -101,13 +101,13 @@ func (l *Lead) Health() replica.Health {
 // The others go behind all jobs.
 func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, urgent bool, ended func(Outcome)) {
 	lost := Outcome{Fault: Lost, Error: "no live node holds the file, or none carries the link"}
-	if l.links.carriers[to] == nil {
+	if len(l.links.carriers[to]) == 0 {
 		ended(lost)
 		return
 	}
 	l.lookups.find(nil, []piece.Hash{file.Hash}, func() {
-		carrier := l.links.carriers[to]
-		if carrier == nil || l.catalog.files[file.Hash] == nil {
+		carriers := l.links.usable(to)
+		if len(carriers) == 0 || l.catalog.files[file.Hash] == nil {
 			ended(lost)
 			return
 		}
@@ -118,7 +118,7 @@ func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, urgent bo
 		if !urgent {
 			task.Rank.Priority = math.MinInt32
 		}
-		l.start(carrier, task, nil, func(_ *TaskRun, o Outcome) { ended(o) })
+		l.start(carriers[int(file.Hash[0])%len(carriers)], task, nil, func(_ *TaskRun, o Outcome) { ended(o) })
 	})
 }
 

@@ -258,8 +258,8 @@ type Directive struct {
 	Discard []Hold `cbor:",omitempty"`
 	// Save has memos to write to the node's disk, each in place of that attempt's last.
 	Save []SavedMemo `cbor:",omitempty"`
-	// Carry gives the node links, each with what its last carrier had learned.
-	Carry map[piece.Site]order.Link `cbor:",omitempty"`
+	// Carry gives the node links, or changes its part in them.
+	Carry map[piece.Site]Carriage `cbor:",omitempty"`
 	// Probe asks it to measure those of the Probed links that traffic has not, up to so many bytes a second.
 	// They are the ones that it carries now. It may have been given others before.
 	Probed []piece.Site `cbor:",omitempty"`

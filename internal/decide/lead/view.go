@@ -157,8 +157,14 @@ func (v View) Sites() List[piece.Site] { return List[piece.Site]{v.l.links.sites
 // Gateways names the nodes that other sites can reach. Some may not be connected.
 func (v View) Gateways() List[piece.Node] { return List[piece.Node]{v.l.links.gateways} }
 
-// Carrier is the node that carries the link to a site, or nil.
-func (v View) Carrier(to piece.Site) *Node { return v.l.links.carriers[to] }
+// Carriers are the nodes that carry the link to a site.
+func (v View) Carriers(to piece.Site) []*Node { return v.l.links.nodes(to) }
+
+// UsableCarriers leaves out those that cannot reach that site while another can.
+func (v View) UsableCarriers(to piece.Site) []*Node { return v.l.links.usable(to) }
+
+// Link is the latest measurement of the link to a site.
+func (v View) Link(to piece.Site) order.Link { return v.l.links.measured[to] }
 
 // Links has the latest measurement of each outgoing link.
 func (v View) Links() map[piece.Site]order.Link {

@@ -50,7 +50,7 @@ func FuzzDirectives(f *testing.F) {
 		{Start: []lead.Task{{Op: lead.Map, Owner: owner, Stage: &piece.Stage{}, Outputs: make([]lead.Label, 1), InPlace: make([]piece.Split, 1)}}},
 		{Start: []lead.Task{{Op: lead.Confirm, Owner: "../..", Inputs: inputs}}},
 		{Release: []lead.Release{{Owner: "../.."}, {Owner: owner, Holds: []lead.Hold{{Owner: owner, File: file}}}}},
-		{Carry: map[piece.Site]order.Link{"b": {Rate: 1, RTT: time.Second}}, Probed: []piece.Site{"b"}, Probe: 1 << 20},
+		{Carry: map[piece.Site]lead.Carriage{"b": {Known: order.Link{Rate: 1, RTT: time.Second}, Number: 1, Of: 2}}, Probed: []piece.Site{"b"}, Probe: 1 << 20},
 	} {
 		f.Add(ok(mesh.Codec{}.Marshal(d)), uint64(0))
 	}

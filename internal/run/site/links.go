@@ -33,14 +33,14 @@ type links struct {
 func (k *links) obey(d lead.Directive) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for to, known := range d.Carry {
+	for to, part := range d.Carry {
 		if k.told == nil {
 			k.told = map[piece.Site]*order.Link{}
 		}
 		k.told[to] = nil
-		k.carrier.Open(to)
-		if known.Rate > 0 {
-			k.carrier.Seed(to, wan.LinkStats{Rate: float64(known.Rate), RTT: known.RTT})
+		k.carrier.Share(to, part.Number, part.Of)
+		if part.Known.Rate > 0 {
+			k.carrier.Seed(to, wan.LinkStats{Rate: float64(part.Known.Rate), RTT: part.Known.RTT})
 		}
 	}
 	if d.Probe <= 0 {
@@ -49,9 +49,10 @@ func (k *links) obey(d lead.Directive) {
 	stats := k.carrier.Stats()
 	for _, to := range d.Probed {
 		s := stats[to]
+		enough := float64(d.Probe) / float64(max(s.Carriers, 1))
 		stale := s.Age > staleAfter(s.Rate, float64(d.Fast)) || d.Afresh && s.Age > time.Second
-		if s.Rate < float64(d.Probe) && (s.Rate == 0 || s.AtLeast || stale) {
-			k.carrier.Probe(to, float64(d.Probe))
+		if s.Rate < enough && (s.Rate == 0 || s.AtLeast || stale) {
+			k.carrier.Probe(to, enough)
 		}
 	}
 }
@@ -67,6 +68,9 @@ func (k *links) changes() map[piece.Site]order.Link {
 	changes := map[piece.Site]order.Link{}
 	for to, s := range k.carrier.Stats() {
 		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow), Begun: s.Begun}
+		if s.Carriers > 1 && (s.AtLeast || s.Age > 2*measureEvery) { // an old share of the link does not add up with the others' present ones
+			link.Rate = 0
+		}
 		if was, carried := k.told[to]; carried && (was == nil || link.Differs(*was, 0.02)) {
 			k.told[to], changes[to] = &link, link
 		}

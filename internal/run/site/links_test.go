@@ -5,7 +5,6 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
-	"braid/internal/decide/order"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/storage/store"
 )
@@ -17,7 +16,7 @@ func TestALinkIsReportedOnceEvenIfThereIsNothingToSayOfIt(t *testing.T) {
 	w := NewWorker(c.Mesh("a/0"), ok(store.Open(t.TempDir())), nil, nil, 1)
 	defer w.carrier.Close()
 	k := links{carrier: w.carrier}
-	k.obey(lead.Directive{Carry: map[piece.Site]order.Link{"b": {}}})
+	k.obey(lead.Directive{Carry: map[piece.Site]lead.Carriage{"b": {Of: 1}}})
 	if _, told := k.changes()["b"]; !told {
 		t.Error("the lead is not told of the link")
 	}

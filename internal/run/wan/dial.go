@@ -28,6 +28,8 @@ const (
 type dialer struct {
 	mesh *mesh.Mesh
 	to   piece.Site
+	// offset sends each of a link's carriers to another gateway.
+	offset int
 }
 
 // connect tries the gateways in turn until one answers. It returns nil if the
@@ -95,7 +97,7 @@ func (d dialer) gateways(prefer, avoid piece.Node) []piece.Node {
 		return nil
 	}
 	senders := slices.DeleteFunc(d.mesh.Sites(), func(s piece.Site) bool { return s == d.to })
-	first := max(0, slices.Index(senders, d.mesh.Self().Site()))
+	first := max(0, slices.Index(senders, d.mesh.Self().Site())) + d.offset
 	if i := slices.Index(nodes, prefer); i >= 0 {
 		first = i
 	} else if i := slices.Index(nodes, avoid); i >= 0 {

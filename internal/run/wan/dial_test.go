@@ -33,7 +33,7 @@ func TestSlowHandshakesAreNotJoinedByMore(t *testing.T) {
 	c.Settle()
 	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), ofTheLink{}, true), dialTimeout-time.Second)
 	defer cancel()
-	dialer{from, "b"}.connect(ctx, "", "")
+	dialer{mesh: from, to: "b"}.connect(ctx, "", "")
 	// On a busy machine a second attempt may begin before the first has connected.
 	if n := connections.Load(); n < 2 || n > 4 {
 		t.Errorf("%d handshakes were under way, and a session needs two", n)

@@ -93,7 +93,7 @@ func startEnds(b *testing.B, sites []scenario.Site, links []scenario.Link) (*net
 		ends = append(ends, newEnd(b, m))
 	}
 	for from, to := range pairs(ends) {
-		from.Open(to.site())
+		from.Share(to.site(), 0, 1)
 	}
 	for from, to := range pairs(ends) {
 		meshtest.Eventually(b, "the link is open", func() bool { return from.Stats()[to.site()].RTT > 0 })

@@ -73,6 +73,7 @@ type LinkStats struct {
 	Begun     int64 // bytes of unfinished parcels that have been sent
 	Delivered int64 // bytes that have arrived, probes included
 	Down      bool  // cut in either direction, or no gateway answers
+	Carriers  int   // how many nodes share the link, of which all the rest speaks only for this one
 
 	Held Holdups `cbor:"-"` // for this node's log only
 }
@@ -86,9 +87,10 @@ type Carrier struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	mu    sync.Mutex
-	links map[piece.Site]*link
-	caps  map[piece.Site]float64
+	mu     sync.Mutex
+	links  map[piece.Site]*link
+	caps   map[piece.Site]float64
+	shares map[piece.Site]share
 }
 
 // New starts to receive. It calls arrived, concurrently, for each parcel that
@@ -96,7 +98,7 @@ type Carrier struct {
 // can make a parcel arrive twice. When a sender asks whether a file is here, find
 // may first bring it from nearby.
 func New(m *mesh.Mesh, s *store.Store, arrived func(Parcel), find func(context.Context, store.Hold)) *Carrier {
-	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}, caps: map[piece.Site]float64{}}
+	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}, caps: map[piece.Site]float64{}, shares: map[piece.Site]share{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	d := newDepot(m.Self().Site(), s, arrived, func(h store.Hold) { find(c.ctx, h) })
 	c.depot = d
@@ -163,9 +165,39 @@ func (c *Carrier) send(ctx context.Context, p Parcel) error {
 	}
 }
 
-// Open connects a link ahead of its first parcel, and keeps Down and RTT up to
-// date from then on, for about 3 kbit/s. Send, Probe and Seed open it too.
-func (c *Carrier) Open(to piece.Site) { c.link(to) }
+// Share says how many nodes carry a link together, and gives this one its number from 0. Each takes its own gateway at the far
+// end, and its share of the link's cap. It also connects the link ahead of its first parcel, and keeps Down and RTT up to date
+// from then on, for about 3 kbit/s. Send, Probe and Seed connect it too.
+func (c *Carrier) Share(to piece.Site, number, of int) {
+	c.mu.Lock()
+	c.shares[to] = share{number, of}
+	c.mu.Unlock()
+	c.link(to)
+	c.refit(to)
+}
+
+type share struct{ number, of int }
+
+// fitting returns a function that gives a link its present cap and share. It is called with the lock held.
+func (c *Carrier) fitting(l *link) func() {
+	limit, s := c.caps[l.dialer.to], c.shares[l.dialer.to]
+	return func() {
+		l.carriers = max(s.of, 1)
+		l.pacer.limit, l.dialer.offset = limit/float64(l.carriers), max(s.number, 0)
+	}
+}
+
+func (c *Carrier) refit(to piece.Site) {
+	c.mu.Lock()
+	l := c.links[to]
+	if l == nil {
+		c.mu.Unlock()
+		return
+	}
+	fit := c.fitting(l)
+	c.mu.Unlock()
+	l.do(fit)
+}
 
 // Probe measures a link's rate, by filling it until a queue just begins to
 // form, or until it has given enough bytes a second. Parcels take the place of
@@ -185,11 +217,8 @@ func (c *Carrier) Seed(to piece.Site, known LinkStats) {
 func (c *Carrier) Cap(to piece.Site, rate float64) {
 	c.mu.Lock()
 	c.caps[to] = rate
-	l := c.links[to]
 	c.mu.Unlock()
-	if l != nil {
-		l.do(func() { l.pacer.limit = rate })
-	}
+	c.refit(to)
 }
 
 // Stats describes the open links.
@@ -208,7 +237,7 @@ func (c *Carrier) link(to piece.Site) *link {
 	defer c.mu.Unlock()
 	if c.links[to] == nil {
 		l := newLink(c.ctx, c.mesh, to)
-		l.pacer.limit = c.caps[to]
+		c.fitting(l)()
 		if c.links[to] = l; c.ctx.Err() == nil {
 			c.wg.Go(l.run)
 		}

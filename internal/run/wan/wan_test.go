@@ -250,7 +250,7 @@ func TestACutLinkFailsItsParcelsAndRecovers(t *testing.T) {
 func TestAnIdleLinkNoticesACut(t *testing.T) {
 	tier.Slow(t)
 	c, from, _ := pair(t)
-	from.Open("b")
+	from.Share("b", 0, 1)
 	meshtest.Eventually(t, "the link is open", func() bool { return from.Stats()["b"].RTT > 0 })
 	c.Cut("a", "b")
 	meshtest.Eventually(t, "the link is down", func() bool { return from.Stats()["b"].Down })
@@ -327,7 +327,7 @@ func TestAGatewayThatAnswersButHangsIsReplaced(t *testing.T) {
 	hung, err := store.Open(t.TempDir())
 	must(t, err)
 	t.Cleanup(New(c.Mesh("b/0"), hung, func(Parcel) { <-t.Context().Done() }, nowhere).Close)
-	from.Open("b")
+	from.Share("b", 0, 1)
 	meshtest.Eventually(t, "the link is open", func() bool { return from.Stats()["b"].RTT > 0 })
 	newEnd(t, c.Mesh("b/1"))
 	var results []<-chan error

@@ -12,8 +12,9 @@ import (
 // A dispatcher starts and stops tasks.
 type dispatcher struct {
 	*site
-	shares shares
-	memos  memos
+	shares   shares
+	memos    memos
+	carriers carriers
 	// named counts the inputs of the tasks that this decision has started.
 	named int
 }
@@ -264,8 +265,10 @@ func (d *dispatcher) idlest(nodes []*lead.Node, but *lead.Node) (best *lead.Node
 
 func (d *dispatcher) startSends(a *job) {
 	for send := range a.Sends().All() {
-		if w, carrier := workOf(send), d.Carrier(send.To()); !w.isUnderWay() && d.now >= w.notBefore && carrier != nil {
-			d.start(w, carrier, lead.OverLink)
+		if w := workOf(send); !w.isUnderWay() && d.now >= w.notBefore {
+			if carrier := d.carriers.take(send); carrier != nil {
+				d.start(w, carrier, lead.OverLink)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -25,52 +26,25 @@ func (k *links) measured(to piece.Site, was, now order.Link) {
 	k.upset = k.upset || now.Rate > 0 && 2*now.Rate < was.Rate && k.waitingFor(to) > now.Rate*upsetSeconds
 }
 
-// waitingFor is the bytes of the files that are to cross a link.
-func (k *links) waitingFor(to piece.Site) (bytes int64) {
-	for _, a := range k.jobs {
-		for w := range a.Sends().All() {
-			if w.To() == to {
-				bytes += w.Bytes()
+// sends yields the files that are to cross a link.
+func (s *site) sends(to piece.Site) iter.Seq[*lead.Work] {
+	return func(yield func(*lead.Work) bool) {
+		for _, a := range s.jobs {
+			for w := range a.Sends().All() {
+				if w.To() == to && !yield(w) {
+					return
+				}
 			}
 		}
+	}
+}
+
+// waitingFor is their bytes.
+func (s *site) waitingFor(to piece.Site) (bytes int64) {
+	for w := range s.sends(to) {
+		bytes += w.Bytes()
 	}
 	return bytes
-}
-
-// gateways lists those that are connected.
-func (s *site) gateways() (nodes []*lead.Node) {
-	for name := range s.Gateways().All() {
-		if n := s.Node(name); n != nil {
-			nodes = append(nodes, n)
-		}
-	}
-	return nodes
-}
-
-// chooseCarriers gives each link without a usable carrier to the gateway that
-// has the fewest. A site's nodes start one by one, so it also moves an idle link if that evens them out.
-func (k *links) chooseCarriers() {
-	usable := slices.DeleteFunc(k.gateways(), k.IsFull)
-	carries := func(n *lead.Node) (count int) {
-		for to := range k.Sites().All() {
-			if k.Carrier(to) == n {
-				count++
-			}
-		}
-		return count
-	}
-	var freest *lead.Node
-	for to := range k.Sites().All() {
-		if freest == nil && len(usable) > 0 {
-			freest = slices.MinFunc(usable, func(a, b *lead.Node) int { return carries(a) - carries(b) })
-		}
-		switch carrier := k.Carrier(to); {
-		case to == k.Site():
-		case !slices.Contains(usable, carrier), carries(carrier) > carries(freest)+1 && k.waitingFor(to) == 0:
-			k.propose.Carry(to, freest)
-			freest = nil
-		}
-	}
 }
 
 // probe keeps idle links measured while a large exchange is coming or under way.

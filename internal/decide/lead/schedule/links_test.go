@@ -74,7 +74,7 @@ func TestLinksSpreadOverGatewaysThatStartLater(t *testing.T) {
 		r.Decide(r.now)
 		carried := map[piece.Node]int{}
 		for _, to := range sites[1:] {
-			carried[r.View().Carrier(to).Name()]++
+			carried[r.View().Carriers(to)[0].Name()]++
 		}
 		for _, n := range nodes[:started] {
 			if carried[n] != 6/started {

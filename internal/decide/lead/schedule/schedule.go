@@ -4,7 +4,8 @@
 // the lead checks. So a mistake here can cost time, but no answer: lead/propose.go says why, and the
 // simulator plays its faults with a scheduler that chooses at random. Each decision goes this way:
 //
-//	links.go     give each outgoing link a carrier
+//	carriers.go  give each outgoing link its gateways
+//	links.go     keep the links measured
 //	admission.go say which jobs the disks have room for, and evict others if they run short (oversize.go, clear.go)
 //	             (the lead now lists the work that each job wants)
 //	links.go     say whether idle cores are spent on making pieces smaller
@@ -52,6 +53,7 @@ type Scheduler struct {
 func New() *Scheduler {
 	s := &Scheduler{}
 	s.disks.site, s.slots.site, s.links.site = &s.site, &s.site, &s.site
+	s.slots.carriers = carriers{site: &s.site, neededAt: map[piece.Site]time.Duration{}, sending: map[piece.Site]map[*lead.Node]int64{}}
 	return s
 }
 
@@ -131,7 +133,7 @@ func (s *Scheduler) Admit(v lead.View, p lead.Proposals, _ time.Duration) {
 	for j := range v.Jobs().All() {
 		s.site.jobs = append(s.site.jobs, jobOf(j))
 	}
-	s.links.chooseCarriers()
+	s.slots.carriers.choose()
 	s.disks.admit()
 }
 
