@@ -106,7 +106,8 @@ def job(root: Path, host: str) -> None:
 
 def carried(logs: Path) -> None:
     """A link may have several gateways, so their queues and deliveries are summed for each second."""
-    gateways, queued, delivered = defaultdict(list), defaultdict(Counter[int]), defaultdict(Counter[int])
+    gateways = defaultdict(list)
+    queued, delivered = (defaultdict[str, dict[int, float]](lambda: defaultdict(float)) for _ in range(2))
     for state in node_logs.read(logs, {"link state"})["link state"]:
         gateways[state["node"]].append(state)
     for states in gateways.values():
@@ -116,9 +117,9 @@ def carried(logs: Path) -> None:
                 delivered[after["site"]][second] += max(0, after["delivered"] - before["delivered"]) * overlap / (after["at"] - before["at"])
                 queued[after["site"]][second] += min(before["queued"], after["queued"]) * overlap
     for site, queues in queued.items():
-        rates = [delivered[site][second] * 8e-6 for second, queue in queues.items() if queue > WAITING] or [0]
-        print(json.dumps({"from": site, "gb": round(sum(delivered[site].values()) / 1e9, 1), "waited_s": len(rates), "mean_mbps": round(statistics.mean(rates)),
-                          "median_mbps": round(statistics.median(rates))}))
+        rates = [delivered[site][second] * 8e-6 for second, queue in queues.items() if queue > WAITING]
+        print(json.dumps({"from": site, "gb": round(sum(delivered[site].values()) / 1e9, 1), "waited_s": len(rates), "mean_mbps": round(statistics.mean(rates or [0])),
+                          "median_mbps": round(statistics.median(rates or [0]))}))
 
 
 def main() -> None:
