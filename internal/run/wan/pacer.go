@@ -43,6 +43,7 @@ const (
 // queue to its target. While there is no queue, it sends faster and faster.
 type pacer struct {
 	limit float64 // the operator's cap, or 0
+	least float64 // the pace that is owed to one of several carriers, or 0
 	path  path
 
 	rate       float64 // the best guess, even while it is not known
@@ -224,9 +225,9 @@ func (p *pacer) lag() time.Duration {
 
 func (p *pacer) speed() float64 {
 	if p.limit > 0 {
-		return min(p.pace, p.limit)
+		return min(max(p.pace, p.least), p.limit)
 	}
-	return p.pace
+	return max(p.pace, p.least)
 }
 
 // batchWeight is 5 ms of sending, in whole packets. Two share their framing and

@@ -182,7 +182,7 @@ type share struct{ number, of int }
 func (c *Carrier) fitting(l *link) func() {
 	limit, s := c.caps[l.dialer.to], c.shares[l.dialer.to]
 	return func() {
-		l.carriers = max(s.of, 1)
+		l.carriers, l.pacer.least = max(s.of, 1), 0
 		l.pacer.limit, l.dialer.offset = limit/float64(l.carriers), max(s.number, 0)
 	}
 }
@@ -207,10 +207,16 @@ func (c *Carrier) Probe(to piece.Site, enough float64) {
 	l.do(func() { l.pacer.probe(l.now(), enough) })
 }
 
-// Seed hands over the rate that another carrier learned, unless this one knows better.
+// Seed hands over the rate that another carrier learned, unless this one knows better. Where several share the link, it is
+// this one's share, and the pace stays above half of that. Otherwise the one that tolerates the longest queue would starve the others.
 func (c *Carrier) Seed(to piece.Site, known LinkStats) {
 	l := c.link(to)
-	l.do(func() { l.pacer.seed(l.now(), known.Rate, known.Age) })
+	l.do(func() {
+		l.pacer.seed(l.now(), known.Rate, known.Age)
+		if l.carriers > 1 {
+			l.pacer.least = known.Rate / 2
+		}
+	})
 }
 
 // Cap keeps a link's parcels under so many bytes a second. 0 lifts the cap.

@@ -53,7 +53,7 @@ type Scheduler struct {
 func New() *Scheduler {
 	s := &Scheduler{}
 	s.disks.site, s.slots.site, s.links.site = &s.site, &s.site, &s.site
-	s.slots.carriers = carriers{site: &s.site, neededAt: map[piece.Site]time.Duration{}, sending: map[piece.Site]map[*lead.Node]int64{}}
+	s.slots.carriers = carriers{site: &s.site, past: map[piece.Site]*pastOfLink{}, dealt: map[piece.Site]map[hand]*dealt{}}
 	return s
 }
 
