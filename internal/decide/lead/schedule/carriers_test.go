@@ -17,6 +17,7 @@ const mib = 1 << 20
 type fastLink struct {
 	*race
 	groups    int
+	cancelled int
 	carriages map[piece.Node]lead.Carriage
 	sends     map[uint64]piece.Node
 }
@@ -36,6 +37,7 @@ func (f *fastLink) pass(d time.Duration) {
 		if carriage, ok := directive.Carry["b"]; ok {
 			f.carriages[directive.Node] = carriage
 		}
+		f.cancelled += len(directive.Cancel)
 		for _, task := range directive.Start {
 			if task.Op == lead.Send {
 				f.sends[task.ID] = directive.Node
@@ -99,28 +101,48 @@ func TestOnlyAFastLinkWithABacklogGetsSeveralCarriers(t *testing.T) {
 	for _, c := range []struct {
 		rate            int64
 		parts, carriers int
-	}{{30 * mib, 20, 1}, {90 * mib, 2, 1}, {50 * mib, 20, 2}, {90 * mib, 20, 3}, {300 * mib, 20, 4}} {
+	}{{20 * mib, 20, 1}, {60 * mib, 2, 1}, {30 * mib, 20, 2}, {60 * mib, 20, 3}, {300 * mib, 20, 4}} {
 		f := newFastLink(c.rate)
 		f.offer(c.parts)
 		f.expectCarriers(t, c.carriers)
 	}
 }
 
-func TestANewCarrierGetsTheNextFilesAndItsShareOfTheRate(t *testing.T) {
-	f := newFastLink(50 * mib)
-	first := f.offer(4)
+func TestALinkThatWasFastLatelyGetsSeveralCarriers(t *testing.T) {
+	f := newFastLink(60 * mib)
+	f.pass(time.Second)
+	f.tell(0, order.Link{Rate: 5 * mib})
+	f.offer(20)
+	f.expectCarriers(t, 3)
+}
+
+func TestCarriersGetAFewFilesAtATimeAndTheirShareOfTheRate(t *testing.T) {
+	f := newFastLink(40 * mib)
+	f.offer(3)
 	f.expectCarriers(t, 2)
-	if known := f.carriages[f.carrier(1)].Known.Rate; known != 25*mib {
-		t.Errorf("the second carrier starts at %d", known)
+	first, second := f.carrier(0), f.carrier(1)
+	if given := f.offer(10); len(given) != 1 || given[second] != 2 {
+		t.Errorf("with three files at %s, ten more were dealt as %v", first, given)
 	}
-	then := f.offer(6)
-	if a, b := f.carrier(0), f.carrier(1); first[a]+then[a] != 5 || first[b]+then[b] != 5 {
-		t.Errorf("the carriers were given %v and then %v", first, then)
+	for id, node := range f.sends {
+		if node == second {
+			f.Heard(node, lead.News{Outcomes: []lead.Outcome{{Task: id}}})
+		}
+	}
+	if given := f.newSends(); len(given) != 1 || given[second] != 2 {
+		t.Errorf("after %s had sent its files, more were dealt as %v", second, given)
+	}
+	for _, each := range []int64{20 * mib, 4 * mib} {
+		f.tell(0, order.Link{Rate: each})
+		f.tell(1, order.Link{Rate: each})
+		if f.pass(time.Second); f.carriages[first].Known.Rate != each || f.carriages[second].Known.Rate != each {
+			t.Errorf("each measured %d, and they were told %+v", each, f.carriages)
+		}
 	}
 }
 
 func TestALinkWithSeveralCarriersHasOneRate(t *testing.T) {
-	f := newFastLink(90 * mib)
+	f := newFastLink(60 * mib)
 	f.offer(20)
 	for _, step := range []struct {
 		what  string
@@ -157,14 +179,12 @@ func TestALinkGoesOnWithoutOneOfItsCarriers(t *testing.T) {
 		}
 	}
 	f.Left(dead)
-	again := 0
-	for _, count := range f.newSends() {
-		again += count
+	if f.newSends(); its == 0 || f.cancelled > 0 {
+		t.Errorf("the dead carrier had %d files, and %d of the others' were stopped", its, f.cancelled)
 	}
-	if f.expectCarriers(t, 3); its == 0 || again != its {
-		t.Errorf("the dead carrier had %d files, and %d were sent again", its, again)
-	}
+	f.expectCarriers(t, 3)
 
+	f.tell(0, order.Link{Rate: 1000 * mib}) // which makes room for more files
 	f.tell(2, order.Link{Down: true})
 	if given := f.offer(6); given[f.carrier(2)] > 0 || len(given) == 0 || f.View().Link("b").Down {
 		t.Errorf("with one carrier cut off, the link is %+v, and files went to %v", f.View().Link("b"), given)
@@ -176,7 +196,7 @@ func TestALinkGoesOnWithoutOneOfItsCarriers(t *testing.T) {
 }
 
 func TestAnIdleLinkGoesBackToOneCarrier(t *testing.T) {
-	f := newFastLink(90 * mib)
+	f := newFastLink(60 * mib)
 	f.offer(20)
 	for _, id := range slices.Sorted(maps.Keys(f.sends)) {
 		f.Heard(f.sends[id], lead.News{Outcomes: []lead.Outcome{{Task: id}}})
