@@ -52,13 +52,18 @@ func (k *links) nodes(to piece.Site) (nodes []*Node) {
 func (k *links) give(to piece.Site, nodes []*Node) {
 	known := k.measured[to]
 	known.Rate /= int64(max(len(nodes), 1))
+	told := map[*Node]order.Link{}
+	for _, c := range k.carriers[to] {
+		c.told.Rate = 0 // it was a share of another size
+		told[c.node] = c.told
+	}
 	k.carriers[to] = nil
 	for i, n := range nodes {
 		if n.directive.Carry == nil {
 			n.directive.Carry = map[piece.Site]Carriage{}
 		}
 		n.directive.Carry[to] = Carriage{known, i, len(nodes)}
-		k.carriers[to] = append(k.carriers[to], carrier{node: n})
+		k.carriers[to] = append(k.carriers[to], carrier{n, told[n]})
 	}
 }
 
