@@ -26,6 +26,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
 - [Busy gateways](busy-gateways.md): tasks at nice 5 and a gateway for each link; kernel timestamps for the pacer gained nothing
+- [Several gateways for a link](several-gateways.md): a job over 2 Gbps takes 46 s where it took 79; one estimate of the rate, and why carriers need a floor
 - [Small copies](small-copies.md): several at once beside jobs, since a drain waited behind them; what else made three runs of the check miss
 - [Lossy, long and fast links](bad-links.md): a longer horizon gained nothing; a receiver writes files side by side
 - [A budget for probes](probe-budget.md): a site probes only the links that its exchange pays for
