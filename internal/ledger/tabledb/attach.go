@@ -55,6 +55,8 @@ type Attachment struct {
 	Listings int64 `cbor:"Listings"`
 	// Asked is the number of the last of them that a job or a user asked for.
 	Asked int64 `cbor:"40,keyasint,omitempty"`
+	// Narrowed counts the latest listings in a row that passed over some folders.
+	Narrowed int64 `cbor:"41,keyasint,omitempty"`
 	// Signature is that of the node that recorded the last listing.
 	Signature pki.Signature `cbor:"Signature"`
 }

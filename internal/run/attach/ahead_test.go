@@ -3,6 +3,7 @@ package attach_test
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -74,5 +75,40 @@ func TestIcebergAndDeltaTablesAreCopiedAheadOfJobs(t *testing.T) {
 		w.awaitLogged("a slice is made", 2*i+2)
 		w.expect(name, name)
 		w.readsACopy("SELECT id, count(*) AS n FROM " + name + " GROUP BY 1")
+	}
+}
+
+func TestCopiesOfIcebergAndDeltaTablesFollowTheirDeletes(t *testing.T) {
+	t.Parallel()
+	const rewrite = "t.table.delete('id < 10')"
+	const vector = `t.commit({"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": (has := ["deletionVectors"]), "writerFeatures": has}}, ` +
+		`{"remove": {"path": (path := os.path.relpath(t.files()[0], WHERE)), "dataChange": True}}, ` +
+		`{"add": {"path": path, "size": os.path.getsize(t.files()[0]), "partitionValues": {}, "modificationTime": 0, "dataChange": True, ` +
+		`"stats": '{"numRecords":30}', "deletionVector": inline_vector(0, 7)}})`
+	w := startLake(t)
+	made := 0
+	for format, deletes := range map[string][]string{"Iceberg": {rewrite, "t.delete_by_equality(pa.table({'id': pa.array([12, 17], pa.int32())}), ['id'])"}, "Delta": {rewrite, vector}} {
+		name := strings.ToLower(format)
+		location, sql := w.shared+"/"+name, "SELECT id, count(*) AS n FROM "+name+" GROUP BY 1"
+		w.py("tables.update(%s=%s(%s%q, few(0)))", name, format, map[string]string{"Iceberg": `"iceberg", `}[format], location)
+		w.py("tables[%q].append(few(0))", name)
+		w.Do("b", "attach", name, location, "--trust-newest="+fmt.Sprint(format == "Iceberg"))
+		w.Do("b", "declare", name, "--copy-by", "id")
+		made++
+		w.awaitLogged("a slice is made", made)
+		for i, deleting := range deletes {
+			w.py("(lambda t: %s)(tables[%q])", strings.ReplaceAll(deleting, "WHERE", strconv.Quote(location)), name)
+			// The first job comes while the copy still has the deleted rows, and the second once it has been made again.
+			for range 2 {
+				if got, want := w.Do("c", "sql", sql), []int{30, 28}[i]; strings.Count(got, ",1\n") != want || strings.Count(got, "\n") != want+1 {
+					t.Fatalf("%s has %q after %s, want %d rows", name, got, deleting, want)
+				}
+				w.awaitLogged("a slice is made", made+1)
+			}
+			made++
+			if text := w.Do("c", "explain", sql); !strings.Contains(text, "reads the copy of") {
+				t.Errorf("the copy of %s is not read:\n%s", name, text)
+			}
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type Question struct {
 	// Ahead says that no job or user asks (ahead.go). Such a listing is recorded only if its new files have at Least so many bytes.
 	Ahead bool
 	Least int64
+	// Skip names folders whose files the asker cannot read, as Dates.Unread does (narrow.go).
+	Skip []string
 }
 
 // An Answer says how a listing is going, or how it went.
@@ -108,7 +111,9 @@ type queue struct {
 	first, issued, served int64
 	answer                Answer // for the tickets that are served
 	doing                 string
-	needed                bool // some ticket that is not served yet is not for a listing ahead
+	needed                bool     // some ticket that is not served yet is not for a listing ahead
+	skip                  []string // what all of those tickets let a listing pass over
+	unlisted              bool     // there is such a ticket, for which no listing has begun
 	ended                 chan struct{}
 	askedAt               time.Time
 	logs                  growingFiles // only for the listing that is running
@@ -162,7 +167,10 @@ func (d *desk) join(question Question) (*queue, int64) {
 	if q.askedAt = time.Now(); q.first < question.Ticket && question.Ticket <= q.issued {
 		return q, question.Ticket
 	}
-	q.needed = q.needed || !question.Ahead
+	if q.needed = q.needed || !question.Ahead; q.unlisted {
+		question.Skip = slices.DeleteFunc(q.skip, func(folder string) bool { return !slices.Contains(question.Skip, folder) })
+	}
+	q.skip, q.unlisted = question.Skip, true
 	if q.issued++; q.issued == q.served+1 {
 		go d.serve(q, question)
 	}
@@ -176,6 +184,7 @@ func (d *desk) serve(q *queue, question Question) {
 	for q.served < q.issued {
 		upTo := q.issued
 		q.doing, question.Ahead, q.needed = "reading the ledger", !q.needed, false
+		question.Skip, q.skip, q.unlisted = q.skip, nil, false
 		d.mu.Unlock()
 		answer := d.listAnywhere(question, q.logs, func(doing string) {
 			d.mu.Lock()

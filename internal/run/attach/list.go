@@ -45,6 +45,7 @@ type lister struct {
 	byUser        bool                             // and not for a job
 	archived      []file                           // that are new, or must be read again
 	logs          growingFiles
+	skipped       *narrowing
 	tabledb.Listing
 }
 
@@ -76,14 +77,23 @@ func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell fun
 	if q.New != nil && q.New.WriterZone != "" && origin.Format(at.Format) != origin.Delta {
 		return Answer{}, refusal{fmt.Errorf("--writer-zone is for a Delta table, and %s is none; leave the flag out", at.Location)}
 	}
-	l := &lister{desk: d, tell: tell, logs: logs, byUser: q.New != nil, contents: map[piece.ID]tabledb.Fingerprint{}}
+	newLister := func(skipped *narrowing) *lister {
+		return &lister{desk: d, tell: tell, logs: logs, byUser: q.New != nil, contents: map[piece.ID]tabledb.Fingerprint{}, skipped: skipped}
+	}
 	if at.Format != "" {
-		return l.listSnapshot(ctx, q, table, at)
+		return newLister(nil).listSnapshot(ctx, q, table, at)
 	} else if q.New != nil && q.New.TrustNewest { // as plain files, an Iceberg table's would give its deleted rows too
 		return Answer{}, refusal{fmt.Errorf("--trust-newest is for an Iceberg table, and %s has no Iceberg files in metadata/; "+
 			"attach a table that keeps them elsewhere through its REST catalog, or leave out the flag if these are plain files", at.Location)}
 	}
-	return l.listFiles(ctx, q, table, at)
+	if skipped, rest := narrow(table, at, d.site, q); skipped != nil {
+		answer, err := newLister(skipped).listFiles(ctx, q, rest, at)
+		if err == nil || errors.Is(err, errLeftToJobs) || errors.Is(err, core.ErrChanged) {
+			return answer, err
+		}
+		slog.Debug("a narrow listing is made whole", "table", q.Table, "err", err)
+	}
+	return newLister(nil).listFiles(ctx, q, table, at)
 }
 
 func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table, at tabledb.Attachment) (Answer, error) {
@@ -143,7 +153,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 			listed = l.leaveOutArchived(audit, listed)
 			l.recordLengthsRead(audit)
 			audit.judge(&l.Listing, l.contents) // only now is it known what the new files hold
-			return l.refuseDoubles(listed, records, audit.Before)
+			return errors.Join(l.refuseDoubles(listed, records, audit.Before), l.finishNarrow(audit))
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}
@@ -188,7 +198,7 @@ func (l *lister) survey(ctx context.Context, at tabledb.Attachment) (s survey, e
 	}
 	found, err := l.Places.List(ctx, at.Location, func(name string) bool {
 		return name != marker && (load.IsHidden(name) || at.Text.Excludes(name))
-	})
+	}, l.skipped.paths(at.Location)...)
 	if err != nil {
 		return s, err
 	}
@@ -217,7 +227,7 @@ func (l *lister) survey(ctx context.Context, at tabledb.Attachment) (s survey, e
 	for i, f := range s.files {
 		s.files[i].markedIn = s.markers.Nearest(f.Name)
 	}
-	return s, checkTrust(at, s.files)
+	return s, cmp.Or(l.skipped.checkFound(s.files), checkTrust(at, s.files))
 }
 
 // refuseLoaded stops the attaching of a folder from which the site has loaded files. They would count twice.
@@ -240,6 +250,9 @@ func (l *lister) partitionColumns(table tabledb.Table, listed []file) []string {
 		names = append(names, f.Partition)
 	}
 	others := slices.DeleteFunc(slices.Clone(table.Loads), func(each tabledb.Load) bool { return each.Site == l.site && each.Attached != 0 })
+	if l.skipped != nil {
+		others = append(others, l.skipped.loads...)
+	}
 	return tabledb.PartitionedBy(others, names...)
 }
 
@@ -271,7 +284,10 @@ func (l *lister) records(ctx context.Context, table tabledb.Table) (records []re
 
 // prepare completes a listing that is to be recorded, but for the files that must be read.
 func (l *lister) prepare(ctx context.Context, q Question, records []record, kept map[piece.Owner]map[piece.ID]bool, fresh []file) error {
+	asked := l.Asked
 	if err := noteAhead(q, &l.Listing, records, fresh); err != nil {
+		return err
+	} else if err := l.prepareNarrow(ctx, q, asked); err != nil {
 		return err
 	}
 	return l.addKeptSplits(ctx, records, kept)

@@ -12,9 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/piece"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
+	"braid/internal/plan"
 	"braid/internal/run/attach"
 )
 
@@ -33,6 +36,7 @@ type listing struct {
 	// through is the same for what it has said by `braid load --through`.
 	through time.Time
 	ticket  int64
+	skip    []string // as in attach.Question
 	// first and last are the counts of listings in the site's answers.
 	first, last int64
 	trouble     string
@@ -44,21 +48,22 @@ type listing struct {
 
 // vouches reports whether the files were as the ledger has them at some time since
 // the job first asked. The listing after an answer may have begun before it, at a
-// lead that was since replaced; the one after that cannot have.
+// lead that was since replaced; the one after that cannot have. But a narrow one may
+// not have looked where the stale one was wrong. It only adds files, and so spoils nothing itself.
 func (l *listing) vouches(at tabledb.Attachment) bool {
-	return l.first > 0 && (at.Listings == l.last || at.Listings >= l.first+2)
+	return l.first > 0 && (at.Listings == l.last || at.Listings >= l.first+2 && at.Listings-at.Narrowed != l.first+1)
 }
 
 // unlisted has each attaching site list its files, and says which have not yet.
 // It gives ErrChanged if the tables must be read again to show what they listed.
-func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []tabledb.Table) (string, error) {
+func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []tabledb.Table, reads readsOf) (string, error) {
 	var asking errgroup.Group
 	var asked []*listing
 	for _, table := range tables {
 		for _, at := range table.Attachments {
 			key, seals := listingKey{table.Name, at.Since}, sealsOf(table, at.Site)
 			if all[key] == nil || !slices.Equal(all[key].seals, seals) || !all[key].through.Equal(table.Through[at.Site]) {
-				all[key] = &listing{seals: seals, through: table.Through[at.Site]}
+				all[key] = &listing{seals: seals, through: table.Through[at.Site], skip: reads.unread(ctx, table, at)}
 			}
 			if l := all[key]; !l.vouches(at) && !slices.Contains(asked, l) {
 				asked = append(asked, l)
@@ -74,6 +79,26 @@ func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []tabledb
 		}
 	}
 	return strings.Join(missing, "; "), err
+}
+
+// A readsOf tells which partitions of its tables a job may read.
+type readsOf struct {
+	pool   *kernel.Pool
+	spec   ledger.Spec
+	tables []tabledb.Table
+}
+
+// unread gives the folders that a site need not list for the job.
+func (r readsOf) unread(ctx context.Context, table tabledb.Table, at tabledb.Attachment) []string {
+	dates := attach.DatesOf(table, at)
+	if len(dates) == 0 {
+		return nil
+	}
+	answers, err := plan.Partitions(ctx, r.pool, Query(r.spec, r.tables), []plan.PartitionQuestion{{Table: table.Name, Partitions: dates.Folders()}})
+	if err != nil { // it may name a column that only the listing will add
+		return nil
+	}
+	return dates.Unread(slices.Concat(answers[0]...))
 }
 
 // remedy is empty unless a listing has failed. A job that has one waits only for so long.
@@ -107,7 +132,7 @@ func sealsOf(table tabledb.Table, site piece.Site) []tabledb.Seal {
 }
 
 func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at tabledb.Attachment) error {
-	answer, err := attach.Ask(ctx, m, at.Site, attach.Question{Table: table, Ticket: l.ticket})
+	answer, err := attach.Ask(ctx, m, at.Site, attach.Question{Table: table, Ticket: l.ticket, Skip: l.skip})
 	if err != nil {
 		l.trouble, l.failed = fmt.Sprintf("site %s cannot be asked to list table %s: %v", at.Site, table, err), true
 		return nil

@@ -166,7 +166,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []tabledb
 	if !g.record.AllowPartial {
 		reachable = tables
 	}
-	if w.why, err = g.listed.unlisted(ctx, g.term.Mesh, reachable); err != nil || w.why != "" {
+	if w.why, err = g.listed.unlisted(ctx, g.term.Mesh, reachable, readsOf{g.term.Pool, g.record.Spec, tables}); err != nil || w.why != "" {
 		for _, table := range attachedTables(reachable) {
 			w.causes = append(w.causes, piece.Cause{Kind: piece.ForInput, Table: table})
 		}

@@ -85,6 +85,7 @@ type (
 	question = struct {
 		Verb     verb
 		Name, To string
+		After    string
 		Most     int64
 		Copied   piece.File
 		Columns  []string
@@ -187,8 +188,8 @@ func (n nodeClient) ask(q question) (a answer, err error) {
 	return a, cmp.Or(err, a.Failure.orNil())
 }
 
-func (n nodeClient) Entries(_ context.Context, folder string) ([]origin.Entry, error) {
-	a, err := n.ask(question{Verb: askEntries, Name: folder})
+func (n nodeClient) Entries(_ context.Context, folder, after string) ([]origin.Entry, error) {
+	a, err := n.ask(question{Verb: askEntries, Name: folder, After: after})
 	return a.Entries, err
 }
 
@@ -323,7 +324,7 @@ func (g *reading) Answer(q question, a *answer) error {
 	var err error
 	switch q.Verb {
 	case askEntries:
-		a.Entries, err = g.node.Entries(g.ctx, q.Name)
+		a.Entries, err = g.node.Entries(g.ctx, q.Name, q.After)
 	case askStat:
 		a.File, err = g.node.Stat(g.ctx, q.Name)
 	case askLoadTable:

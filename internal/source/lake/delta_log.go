@@ -79,6 +79,7 @@ type deltaLog struct {
 	decoder
 	location   string
 	entries    []origin.Entry // of the log's folder, by name
+	after      string         // if it is set, those are only the ones whose names sort after it
 	version    int64
 	head       string   // the newest of its files
 	whole      []string // the files of checkpoints that have been seen to be so
@@ -88,13 +89,12 @@ type deltaLog struct {
 
 func (r decoder) openDelta(ctx context.Context, location string) (*Snapshot, error) {
 	l := &deltaLog{decoder: r, location: location}
-	var err error
-	if l.entries, err = r.outside.Entries(ctx, l.folder()); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(l.entries, func(a, b origin.Entry) int { return strings.Compare(a.Name, b.Name) })
 	var last action
-	if err = l.replay(ctx); err == nil {
+	err := l.listAfter(ctx, l.hint(ctx))
+	if err == nil {
+		err = l.replay(ctx)
+	}
+	if err == nil {
 		err = l.withWholeCheckpoint(ctx, func() (err error) {
 			last, err = l.lastMetadata(ctx)
 			return err
@@ -129,6 +129,11 @@ func (l *deltaLog) folder() string { return l.location + "/_delta_log" }
 // replay chooses the checkpoint, and reads the commits after it.
 func (l *deltaLog) replay(ctx context.Context) error {
 	commits, err := l.list()
+	if err != nil && l.after != "" { // the hint's checkpoint is not whole, or is gone
+		if err = l.listAfter(ctx, ""); err == nil {
+			commits, err = l.list()
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -181,8 +186,7 @@ var (
 	checkpointName = regexp.MustCompile(`^(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})\.parquet|\.parquet|\.[0-9a-fA-F-]{36}\.(?:parquet|json))$`)
 )
 
-// list finds the checkpoint, and returns the commits after it, the newest first. It goes by the
-// folder alone, since _last_checkpoint is only a hint.
+// list finds the checkpoint, and returns the commits after it, the newest first.
 func (l *deltaLog) list() (newer []string, err error) {
 	folder := l.folder()
 	commits, parts, whole := map[int64]string{}, map[string][]string{}, int64(-1)

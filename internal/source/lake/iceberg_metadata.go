@@ -142,7 +142,7 @@ func metadataNumber(name string) int {
 
 // numberedIn lists a folder's numbered metadata files. It fails if the table's present state may be in some other file.
 func (r decoder) numberedIn(ctx context.Context, folder string) (numbered []origin.Entry, _ error) {
-	entries, err := r.outside.Entries(ctx, folder)
+	entries, err := r.outside.Entries(ctx, folder, "")
 	if err != nil {
 		return nil, err
 	}

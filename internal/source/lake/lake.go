@@ -102,7 +102,7 @@ type decoder struct {
 
 // outside is what a decoder has its node do.
 type outside interface {
-	Entries(ctx context.Context, folder string) ([]origin.Entry, error)
+	Entries(ctx context.Context, folder, after string) ([]origin.Entry, error)
 	Stat(ctx context.Context, name string) (origin.File, error)
 	LoadTable(ctx context.Context, location string) ([]byte, error)
 	// Copy writes a file to a local path, and stops after so many bytes.

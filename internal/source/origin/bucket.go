@@ -103,8 +103,8 @@ func (b *Bucket) objects(ctx context.Context, bucket string, options minio.ListO
 	}
 }
 
-func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool) ([]File, error) {
-	files, err := b.listBelow(ctx, location, hidden)
+func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool, except exceptions) ([]File, error) {
+	files, err := b.listBelow(ctx, location, hidden, except)
 	if err != nil {
 		return nil, err
 	}
@@ -112,14 +112,14 @@ func (b *Bucket) list(ctx context.Context, location string, hidden func(string) 
 	return files, b.refuseTableAbove(ctx, location)
 }
 
-func (b *Bucket) listBelow(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
+func (b *Bucket) listBelow(ctx context.Context, location string, hidden func(string) bool, except exceptions) (files []File, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
 	defer stall.Stop()
-	bucket, prefix := bucketAndKey(location + "/")
+	_, prefix := bucketAndKey(location + "/")
 	outputs := storedOutputs{map[string]bool{}, map[string]int64{}}
-	for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+	for object := range b.objectsBelow(ctx, location, except) {
 		stall.Reset(stallLimit)
 		below := strings.TrimPrefix(object.Key, prefix)
 		if err := cmp.Or(refuseTableKey(location, below, hidden), outputs.note(location, below, object.LastModified, hidden)); err != nil {

@@ -62,7 +62,7 @@ func (b *Bucket) PutFolder(ctx context.Context, id string, paths []string) error
 	for i, path := range paths {
 		u.names[u.nameOf(path)] = i
 	}
-	u.list = func() ([]File, error) { return b.listBelow(ctx, b.top, func(string) bool { return false }) }
+	u.list = func() ([]File, error) { return b.listBelow(ctx, b.top, func(string) bool { return false }, nil) }
 	err := u.whileClaimed(ctx, func(there []File) error { return u.write(ctx, paths, there) })
 	if err != nil && !errors.Is(err, errMixing) {
 		return fmt.Errorf("write to %s: %w", b.top, err)

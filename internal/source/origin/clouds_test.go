@@ -73,8 +73,13 @@ func givesListedVersions(t *testing.T, store Store) {
 			t.Errorf("%+v has %q, and is now %+v, %v", f, text.String(), now, err)
 		}
 	}
-	if entries, err := places.Entries(t.Context(), store.Prefix+"/scans"); len(entries) != 1 || entries[0].Name != "a.csv" {
+	if entries, err := places.Entries(t.Context(), store.Prefix+"/scans", ""); len(entries) != 1 || entries[0].Name != "a.csv" {
 		t.Errorf("the folder's own files are %v, %v", entries, err)
+	}
+	for after, want := range map[string]int{"a": 1, "a.csv": 0} {
+		if entries, err := places.Entries(t.Context(), store.Prefix+"/scans", after); len(entries) != want || err != nil {
+			t.Errorf("the folder's files after %s are %v, %v", after, entries, err)
+		}
 	}
 	must(t, openAt(t, store, keys[0]).PutFile(t.Context(), localFiles(t, "new")[0]))
 	for _, name := range []string{files[0].Name, store.Prefix + "/scans/gone.csv"} {

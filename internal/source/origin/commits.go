@@ -152,9 +152,9 @@ func (g *CommitGuard) commitsOf(folder string) *commits {
 }
 
 // listCommitted is a place's list, which fails if a file is uncommitted, removed or missing.
-func listCommitted(ctx context.Context, from place, location string, hidden func(string) bool) (files []File, err error) {
+func listCommitted(ctx context.Context, from place, location string, hidden func(string) bool, except exceptions) (files []File, err error) {
 	const foldersAtOnce = 16 // each takes a request or more, and a table may have thousands
-	all, err := from.list(ctx, location, func(name string) bool { return hidden(name) && !commitMarker.MatchString(name) })
+	all, err := from.list(ctx, location, func(name string) bool { return hidden(name) && !commitMarker.MatchString(name) }, except)
 	if err != nil {
 		return nil, err
 	}

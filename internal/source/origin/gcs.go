@@ -97,6 +97,9 @@ func gcsObject(o *storage.Object) minio.ObjectInfo {
 func (c gcsClient) list(ctx context.Context, bucket string, options minio.ListObjectsOptions) iter.Seq[minio.ObjectInfo] {
 	return paged(func(token string) (objects []minio.ObjectInfo, next string, _ error) {
 		call := c.objects.List(bucket).Context(ctx).Prefix(options.Prefix).PageToken(token)
+		if options.StartAfter != "" {
+			call.StartOffset(options.StartAfter)
+		}
 		if !options.Recursive {
 			call.Delimiter("/")
 		}

@@ -73,13 +73,13 @@ func (p *Places) RefuseOtherLog(ctx context.Context, location string, own Format
 	return nil
 }
 
-// Entries lists the files that lie directly in a folder.
-func (p *Places) Entries(ctx context.Context, location string) ([]Entry, error) {
+// Entries lists the files that lie directly in a folder, and whose names sort after some text.
+func (p *Places) Entries(ctx context.Context, location, after string) ([]Entry, error) {
 	place, err := p.find(location)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := place.entries(ctx, location)
+	entries, err := place.entries(ctx, location, after)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", location, err)
 	}
@@ -121,7 +121,7 @@ func (f folder) hasLog(_ context.Context, root string, format tableFormat) (bool
 	return format.isAt(root)
 }
 
-func (f folder) entries(_ context.Context, location string) (entries []Entry, err error) {
+func (f folder) entries(_ context.Context, location, after string) (entries []Entry, err error) {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
 		return nil, err
@@ -129,7 +129,9 @@ func (f folder) entries(_ context.Context, location string) (entries []Entry, er
 	defer root.Close()
 	all, err := fs.ReadDir(root.FS(), f.relative(location))
 	for _, entry := range all {
-		if info, err := entry.Info(); err == nil && !entry.IsDir() {
+		if entry.Name() <= after {
+			continue
+		} else if info, err := entry.Info(); err == nil && !entry.IsDir() {
 			entries = append(entries, Entry{entry.Name(), info.ModTime(), info.Size()})
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) { // writers rename their drafts
 			return nil, err
@@ -153,17 +155,21 @@ func (f folder) stat(_ context.Context, name string) (File, error) {
 	return file, opened.Close()
 }
 
-func (b *Bucket) entries(ctx context.Context, location string) (entries []Entry, err error) {
+func (b *Bucket) entries(ctx context.Context, location, after string) (entries []Entry, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
 	defer stall.Stop()
 	bucket, prefix := bucketAndKey(location + "/")
-	for object := range b.objects(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+	options := minio.ListObjectsOptions{Prefix: prefix}
+	if after != "" {
+		options.StartAfter = prefix + after
+	}
+	for object := range b.objects(ctx, bucket, options) {
 		if stall.Reset(stallLimit); object.Err != nil {
 			return nil, object.Err
 		}
-		if !strings.HasSuffix(object.Key, "/") {
+		if !strings.HasSuffix(object.Key, "/") && object.Key > options.StartAfter { // Azure cannot begin later
 			entries = append(entries, Entry{path.Base(object.Key), object.LastModified, object.Size})
 		}
 	}

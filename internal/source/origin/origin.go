@@ -131,14 +131,14 @@ func ParseVersion(name, version string) (size int64, inode uint64, hasSize bool)
 // A place is one store or folder.
 type place interface {
 	// list leaves out each file or folder whose own name is hidden.
-	list(ctx context.Context, location string, hidden func(string) bool) ([]File, error)
+	list(ctx context.Context, location string, hidden func(string) bool, except exceptions) ([]File, error)
 	// read takes the version Latest too.
 	read(ctx context.Context, name, version string, to io.Writer) error
 	// lookAtOutput gives the time of a folder's marker, or zero, and fails if a job may not have finished the partition.
 	lookAtOutput(ctx context.Context, top, partition string) (int64, error)
 	// These are for the logs of tables, and refuse none. Stat gives ErrChanged if there is no such file.
 	stat(ctx context.Context, name string) (File, error)
-	entries(ctx context.Context, location string) ([]Entry, error)
+	entries(ctx context.Context, location, after string) ([]Entry, error)
 	hasLog(ctx context.Context, root string, format tableFormat) (bool, error)
 }
 
@@ -182,12 +182,13 @@ func (p *Places) find(name string) (found place, err error) {
 }
 
 // List gives every file below a clean location, but those that are hidden or in a hidden folder.
-func (p *Places) List(ctx context.Context, location string, hidden func(name string) bool) ([]File, error) {
+// It also passes over the folders that have one of the full names in except.
+func (p *Places) List(ctx context.Context, location string, hidden func(name string) bool, except ...string) ([]File, error) {
 	place, err := p.find(location)
 	if err != nil {
 		return nil, err
 	}
-	files, err := listCommitted(ctx, place, location, hidden)
+	files, err := listCommitted(ctx, place, location, hidden, exceptionsOf(location, except))
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", location, err)
 	}

@@ -214,7 +214,7 @@ func (b *Bucket) lookAtOutput(ctx context.Context, top, partition string) (int64
 	if err = unlessDenied(err); err != nil || !output.attempted[top] {
 		return output.marked[top], err
 	}
-	files, err := b.listBelow(ctx, top+partition, func(name string) bool { return !isData(name, true) })
+	files, err := b.listBelow(ctx, top+partition, func(name string) bool { return !isData(name, true) }, nil)
 	return output.marked[top], cmp.Or(err, output.check(files))
 }
 

@@ -41,19 +41,20 @@ type walker struct {
 	folder
 	root   *os.Root
 	hidden func(string) bool
+	except exceptions
 	tables TableGuard
 	// These tell of the current walk: whether any directory had changed, and a name that had gone.
 	changed bool
 	gone    string
 }
 
-func (f folder) list(ctx context.Context, location string, hidden func(string) bool) ([]File, error) {
+func (f folder) list(ctx context.Context, location string, hidden func(string) bool, except exceptions) ([]File, error) {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
-	w, at, top := &walker{folder: f, root: root, hidden: hidden}, f.relative(location), &directory{}
+	w, at, top := &walker{folder: f, root: root, hidden: hidden, except: except}, f.relative(location), &directory{}
 	if info, err := root.Stat(at); errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNoFolder
 	} else if err != nil {
@@ -98,6 +99,9 @@ func (w *walker) walk(ctx context.Context, at string, d *directory) error {
 			if err := CheckFinished(path.Join(string(w.folder), at, name)); err != nil {
 				return err
 			}
+			continue
+		}
+		if len(w.except) > 0 && w.except[path.Join(string(w.folder), at, name)] {
 			continue
 		}
 		entry, known := before[name]

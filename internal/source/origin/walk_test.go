@@ -21,7 +21,7 @@ func listWhile(t *testing.T, meanwhile func(top string, pass int)) (names string
 			pass++
 		}
 		return strings.HasPrefix(name, ".")
-	})
+	}, nil)
 	for _, f := range files {
 		names += strings.TrimPrefix(f.Name, top) + " "
 	}
