@@ -159,7 +159,7 @@ func newKeeper(m *mesh.Mesh, book *ledger.Ledger, leading *site.LeadService) *ke
 func newDriving(m *mesh.Mesh, book *ledger.Ledger, pool *kernel.Pool, leading *site.LeadService) (*driver.Supervisor, *slicer.Slicer) {
 	slicing := slicer.New(slicer.Config{Mesh: m, Ledger: book, Pool: pool})
 	driving := driver.NewSupervisor(driver.Config{
-		Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post, Finished: slicing.Finished, AwaitBacklog: slicing.AwaitBacklog,
+		Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post, Finished: slicing.Finished,
 	})
 	slicing.Waiting = driving.Waiting
 	return driving, slicing

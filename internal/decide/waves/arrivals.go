@@ -13,6 +13,8 @@ const (
 	settling = 200
 	// closing is the length of the final loads. Once half of those are in, the job would send a wave's rows beside it.
 	closing = 60
+	// leastToCome is the share of its last day that is still expected of a site which has outrun that day.
+	leastToCome = 24
 )
 
 // A forecast says how a table's loads will go on until a job's next run.
@@ -43,9 +45,31 @@ func (d Demand) forecast(units []Unit, now time.Time) forecast {
 	round := max(time.Duration(d.Interval)*time.Second, last.Sub(first))
 	settled := now.Add(-round / settling)
 	final := unmatched(before, before, last.Add(-round/closing))
-	toCome := unmatched(before, today, settled)
+	more := beyond(before, today)
+	toCome := unmatched(before, today, settled) + more
 	_, _, all := summarize(before)
-	return forecast{toCome: toCome, early: 2*toCome > all, imminent: 2*unmatched(before, today, now) <= final, settled: settled}
+	return forecast{toCome: toCome, early: 2*toCome > all, imminent: more == 0 && 2*unmatched(before, today, now) <= final, settled: settled}
+}
+
+// beyond is the bytes to come from the sites that have made more loads than were expected, so that their counts say nothing. That
+// happens when a table is first listed by day, or gets smaller loads. They are taken to bring as many bytes as before, and always some more.
+func beyond(expected, come []Unit) (bytes int64) {
+	type tally struct{ loads, bytes, whole int64 }
+	left := map[piece.Site]tally{}
+	for _, u := range expected {
+		t := left[u.Site]
+		left[u.Site] = tally{t.loads + 1, t.bytes + u.Bytes, t.whole + u.Bytes}
+	}
+	for _, u := range come {
+		t := left[u.Site]
+		left[u.Site] = tally{t.loads - 1, t.bytes - u.Bytes, t.whole}
+	}
+	for _, t := range left {
+		if t.loads < 0 {
+			bytes += max(t.bytes, t.whole/leastToCome)
+		}
+	}
+	return bytes
 }
 
 // unmatched sums the bytes of the expected units, less as many at each site as had come by some time.

@@ -67,10 +67,11 @@ func (c Copying) Plan(now time.Time) (out CopyPlan) {
 		willBeRead := u.isAfter(start) || u.Arrived.After(c.Began) && (c.Days == 0 || u.Since > c.Pinned)
 		return taken[u.Unit] || kept[u.Unit] < 0 || !willBeRead || slices.Contains(c.Dark, u.Site)
 	})
-	if out.Gap = loading.gap; running < mostCopying && loading.isDue(open, now) && !loading.yields(c.BusySince(), now) {
+	yields := func() bool { return c.Days > 0 && loading.isDusk(open, now) || Yields(c.Units, c.BusySince(), now) }
+	if out.Gap = loading.gap; running < mostCopying && loading.isDue(open, now) && !yields() {
 		waves := loading.cut(open, end)
 		out.Begin = waves[:min(len(waves), mostCopying-running)]
-	} else if i := c.toRemake(out.Drop); i >= 0 && running == 0 && !loading.yields(c.BusySince(), now) {
+	} else if i := c.toRemake(out.Drop); i >= 0 && running == 0 && !yields() {
 		out.Drop = append(out.Drop, i)
 	}
 	return out

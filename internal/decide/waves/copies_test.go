@@ -137,6 +137,48 @@ func TestACopyYieldsToTheNightButNotToAClusterThatIsAlwaysBusy(t *testing.T) {
 	}
 }
 
+func TestTheLoadThatEndsADateIsLeftToTheNightForAWhile(t *testing.T) {
+	for name, last := range map[string]Unit{"by its hour": {Span: hours(23, 24)}, "by a seal": {Span: hours(22, 23), Sealed: true}} {
+		w := newCopyWorld()
+		w.Days = 1
+		w.loadHours(0, 22)
+		for _, site := range copySites {
+			w.load(site, last.Span, 1<<20)
+			w.Units[len(w.Units)-1].Sealed = last.Sealed
+		}
+		if w.pass(20 * time.Minute); w.held(t) != 66<<20 {
+			t.Errorf("%s: a slice began just before the night", name)
+		}
+		if w.pass(20 * time.Minute); w.held(t) != 69<<20 {
+			t.Errorf("%s: with no night to come, it copied only %d bytes", name, w.held(t))
+		}
+	}
+}
+
+func TestTheNightsOwnListingsAndLullsDoNotEndItsSpell(t *testing.T) {
+	w := newCopyWorld()
+	w.loadHours(0, 23)
+	var spell Spell
+	for turn, isBusy := range []bool{true, false, false, true, false, true} {
+		if spell = spell.After(isBusy, w.now.Add(time.Duration(turn)*time.Second)); !spell.Since.Equal(w.now) {
+			t.Fatalf("after %d s, the spell is %+v", turn, spell)
+		}
+	}
+	w.now = w.now.Add(40 * time.Minute)
+	for _, site := range copySites {
+		w.load(site, hours(23, 24), 1<<20)
+	}
+	if !Yields(w.Units, spell.Since, w.now) {
+		t.Error("one load at each site ended the wait")
+	}
+	if w.load("a", hours(24, 25), 1<<20); Yields(w.Units, spell.Since, w.now) {
+		t.Error("a site's second load did not end the wait")
+	}
+	if spell = spell.After(false, w.now).After(false, w.now.Add(lull)); !spell.Since.IsZero() {
+		t.Errorf("with no jobs, the spell is %+v", spell)
+	}
+}
+
 func TestRowsAreNotCopiedOnceTheLastJobToReadThemHasRun(t *testing.T) {
 	for _, next := range []struct {
 		hour int

@@ -44,8 +44,8 @@ func (s Span) contains(other Span) bool { return s.From <= other.From && other.T
 type Run struct {
 	Job, Name        string
 	Submitted, Ended time.Time
-	// Took leaves out its wait for input.
-	Took time.Duration
+	// Unbound says that the cluster's links were not scarcer than its processors.
+	Unbound bool
 	// Read has the units that a slice could have stood for, and Version is the table's.
 	Read    []Unit
 	Version int64
@@ -80,9 +80,10 @@ type Demand struct {
 	Rest int `cbor:"15,keyasint,omitempty"`
 	// Waiting says that the job has not run yet, and that Window is what it will read.
 	Waiting bool `cbor:"16,keyasint,omitempty"`
-	// Runs counts those that were no rerun, and Took is the seconds of the last that had no slices.
-	Runs int   `cbor:"17,keyasint,omitempty"`
-	Took int64 `cbor:"18,keyasint,omitempty"`
+	// Runs counts those that were no rerun.
+	Runs int `cbor:"17,keyasint,omitempty"`
+	// Unbound counts the latest runs in a row in which the links did not bind, up to mostMisses.
+	Unbound int `cbor:"19,keyasint,omitempty"`
 }
 
 // A History has the demands for one series.
@@ -146,11 +147,17 @@ func (d *Demand) advance(run Run, window Span) {
 // weigh compares what a run sent with what it sends cold.
 func (d *Demand) weigh(run Run, input int64) {
 	sent := float32(run.Sent) / float32(max(1, input))
+	// One such run stops a job that has no slices. One that has some keeps them through a night of fast links.
+	if !run.Unbound {
+		d.Unbound = 0
+	} else if d.Unbound++; run.Ready == 0 || d.Unbound > mostMisses {
+		d.Unbound = mostMisses
+	}
 	switch {
 	case d.Rest > 0:
 		d.Rest--
 	case run.Ready == 0:
-		d.Cold, d.Took = sent, int64(run.Took.Seconds())
+		d.Cold = sent
 	case 2*run.Ready < input || d.Cold == 0: // too little was ready to tell
 	case sent <= leftOver*d.Cold:
 		d.Misses = 0
@@ -182,6 +189,34 @@ func (h History) Expecting(job string, read, table []Unit, cold float32) History
 	return h.bounded()
 }
 
+// Resting returns the history with no slices for some jobs, until they are tried again.
+func (h History) Resting(jobs []string) History {
+	h.Demands = slices.Clone(h.Demands)
+	for i, d := range h.Demands {
+		if slices.Contains(jobs, d.Job) {
+			h.Demands[i].Misses, h.Demands[i].Rest = 0, restRuns
+		}
+	}
+	return h
+}
+
+// Named finds what is known of the job of a name.
+func (h History) Named(name string) (Demand, bool) {
+	if i := slices.IndexFunc(h.Demands, func(d Demand) bool { return name != "" && d.Name == name && !d.Waiting }); i >= 0 {
+		return h.Demands[i], true
+	}
+	return Demand{}, false
+}
+
+// Inheriting returns the history with a job's demand from before it was edited, so that its first run here counts as a recurrence.
+func (h History) Inheriting(d Demand) History {
+	if _, known := h.Named(d.Name); !known && d.Name != "" {
+		d.Cold, d.Misses, d.Rest = 0, 0, 0
+		h.Demands = append(slices.Clip(h.Demands), d)
+	}
+	return h
+}
+
 // Without returns a copy of the history that lacks some demands.
 func (h History) Without(gone func(Demand) bool) History {
 	h.Demands = slices.DeleteFunc(slices.Clone(h.Demands), gone)
@@ -206,7 +241,9 @@ func (d Demand) hasLapsed(now time.Time) bool {
 
 // active lists the demands that get slices.
 func (h History) active(now time.Time) []Demand {
-	return h.Without(func(d Demand) bool { return !d.Recurs && !d.Waiting || d.Rest > 0 || d.hasLapsed(now) }).Demands
+	return h.Without(func(d Demand) bool {
+		return !d.Recurs && !d.Waiting || d.Rest > 0 || d.Unbound == mostMisses || d.hasLapsed(now)
+	}).Demands
 }
 
 // IsActive reports whether some job is expected that slices would serve.
@@ -222,8 +259,10 @@ func (h History) WhyNone(now time.Time) string {
 	switch {
 	case h.IsActive(now):
 		return ""
+	case slices.ContainsFunc(h.Demands, func(d Demand) bool { return d.Unbound == mostMisses }):
+		return "the links are not scarcer than the processors, so sending ahead would save no time"
 	case slices.ContainsFunc(h.Demands, func(d Demand) bool { return d.Rest > 0 }):
-		return "its slices saved too few bytes in two runs, as when every key is in every load; they are tried again after 30 runs"
+		return "its slices saved too few bytes, as when every key is in every load; they are tried again after 30 runs"
 	}
 	return "no job that needs it has recurred yet"
 }

@@ -16,6 +16,8 @@ const (
 	mostRunning = 6
 	// mostCost is how many times their cold traffic the waves of one cell may send. Keys that are in every load reach that early.
 	mostCost = 2.5
+	// slicedTwice is what a slice sends of its rows, over what a job does, since the slice has them at two sites.
+	slicedTwice = 2
 	// mostInCell bounds the slices of a window that only grows. Beyond it, the smaller ones are made again as one.
 	mostInCell = 32
 )
@@ -29,6 +31,8 @@ type Unit struct {
 	// Since is the table's first version with it, and Arrived is when that was.
 	Since   int64
 	Arrived time.Time
+	// Sealed says that its site has sealed its whole date.
+	Sealed bool
 }
 
 // A Slice is one of the series, published or still running.
@@ -51,6 +55,8 @@ type Wave struct {
 type Decisions struct {
 	Drop  []int // places in the list of slices
 	Begin []Wave
+	// Rest names the jobs, by their last runs, that would send more with the series' slices than without. See History.Resting.
+	Rest []string
 }
 
 // A cell has the units that every expected run reads all of or none of. So any slice within a cell fits every such run.
@@ -76,7 +82,7 @@ func (h History) Plan(units []Unit, have []Slice, now time.Time) (out Decisions)
 	demands := h.active(now)
 	cells, cellOf := divide(demands, units)
 	out.Drop = assign(have, units, cellOf, demands)
-	cells = withBlock(h.joinSmall(cells, demands), demands)
+	cells = h.joinSmall(cells, demands)
 	places, pace := mostRunning, paceOf(demands, units, now)
 	for _, s := range have {
 		if s.Running {
@@ -84,6 +90,7 @@ func (h History) Plan(units []Unit, have []Slice, now time.Time) (out Decisions)
 		}
 	}
 	for i, c := range cells {
+		out.Rest = append(out.Rest, pace.spoiledBy(c)...)
 		if len(c.slices) > mostInCell && pace.forecasts[c.wantedBy[0]].early {
 			slices.SortStableFunc(c.slices, func(a, b int) int { return len(have[b].Units) - len(have[a].Units) })
 			out.Drop = append(out.Drop, c.slices[mostInCell/2:]...)
@@ -96,11 +103,11 @@ func (h History) Plan(units []Unit, have []Slice, now time.Time) (out Decisions)
 	return out
 }
 
-// TooLate is for when the job of this name begins. It lists the running slices that were for this run alone.
+// TooLate is for while the job of this name runs. It lists the running slices that were for this run alone.
 // The job sends their rows itself, so they would only take links from it. A rerun in the middle of the day leaves all alone.
 func (h History) TooLate(name string, units []Unit, have []Slice, now time.Time) (late []int) {
 	demands := h.active(now)
-	own := slices.IndexFunc(demands, func(d Demand) bool { return d.Name == name })
+	own := slices.IndexFunc(demands, func(d Demand) bool { return name != "" && d.Name == name })
 	if own < 0 || !demands[own].forecast(units, now).imminent {
 		return nil
 	}
@@ -225,11 +232,13 @@ type pace struct {
 	demands   []Demand
 	forecasts []forecast
 	// passed is the time that every site which is still loading has got beyond.
-	passed int64
+	passed  int64
+	loading rhythm
+	now     time.Time
 }
 
 func paceOf(demands []Demand, units []Unit, now time.Time) pace {
-	p := pace{demands: demands}
+	p := pace{demands: demands, loading: rhythmOf(units, nil, now), now: now}
 	for _, d := range demands {
 		p.forecasts = append(p.forecasts, d.forecast(units, now))
 	}
@@ -243,15 +252,6 @@ func paceOf(demands []Demand, units []Unit, now time.Time) pace {
 		p.passed = slices.Min(slices.Collect(maps.Values(newest)))
 	}
 	return p
-}
-
-// parts is into how many a wave divides what is left of the day. Halves need the fewest bytes. But they leave the links idle for
-// the first half of the day, and so fall behind if the job is hurried.
-func (d Demand) parts() int64 {
-	if d.isHurried() {
-		return 3
-	}
-	return 2
 }
 
 // hadPinned reports whether the last run had all of some units.
@@ -273,10 +273,29 @@ func (p pace) isDue(c *cell) (due bool) {
 		}
 		past := d.hadPinned(c.open) || c.dated && d.Step > 0 && span.To <= d.Window.To
 		complete := c.dated && slices.ContainsFunc(p.demands, func(d Demand) bool { return d.edgeBefore(p.passed+1) >= span.To })
-		wasteful := d.Cold > 0 && !d.Waiting && float32(c.sent) > mostCost*d.Cold*float32(c.input+f.toCome)
-		due = due || past || !f.imminent && !wasteful && (complete || settled > 0 && settled*d.parts() >= settled+f.toCome)
+		isLast := f.imminent || span.To == d.next(1).To && p.loading.isDusk(c.open, p.now)
+		due = due || past || !isLast && !c.isWasteful(d, f) && (complete || settled > 0 && settled >= f.toCome)
 	}
 	return due
+}
+
+func (c *cell) isWasteful(d Demand, f forecast) bool {
+	return d.Cold > 0 && !d.Waiting && float32(c.sent) > mostCost*d.Cold*float32(c.input+f.toCome)
+}
+
+// spoiledBy lists the jobs for which a cell's waves have stopped so early that its other rows, at the same cost, outweigh a cold run.
+// A job's plan for slices may do without a filter, and send far more of each row than its usual plan does.
+func (p pace) spoiledBy(c *cell) (jobs []string) {
+	_, _, open := summarize(c.open)
+	for _, i := range c.wantedBy {
+		d, f := p.demands[i], p.forecasts[i]
+		left := float32(c.sent) / slicedTwice / float32(max(1, c.input-open)) * float32(open+f.toCome)
+		isOneCell := d.Window.To-d.Window.From <= d.Step
+		if isOneCell && c.isWasteful(d, f) && !c.running && left > d.Cold*float32(c.input+f.toCome) {
+			jobs = append(jobs, d.Job)
+		}
+	}
+	return jobs
 }
 
 func (h History) waveOf(units []Unit) (wave Wave) {

@@ -18,8 +18,8 @@ const (
 	newShare, oldShare = 32, 4
 	// mostUnits bounds a slice's record.
 	mostUnits = 1024
-	// longestSettling bounds the wait for the other sites' loads, and longestYield that for users' jobs.
-	longestSettling, longestYield = 5 * time.Minute, time.Hour
+	// longestSettling bounds the wait for the other sites' loads.
+	longestSettling = 5 * time.Minute
 	// recentLoads of a table show how its sites load.
 	recentLoads = 64
 )
@@ -99,12 +99,6 @@ func (r rhythm) isDue(open []Unit, now time.Time) bool {
 		come[u.Site] = true
 	}
 	return len(come) >= r.sites && quiet >= settling/4 || now.Sub(open[0].Arrived) >= settling
-}
-
-// yields reports whether the copy waits for users' jobs. Those that run after a load may be the night, which sends the same rows
-// itself and needs every core. But once the next loads have come too, the cluster is taken to be always busy.
-func (r rhythm) yields(busySince, now time.Time) bool {
-	return !busySince.IsZero() && now.Sub(busySince) < longestYield && r.last.Sub(busySince) <= r.gap/2
 }
 
 // cut divides open units into slices, the newest first, since those serve longest. Small remainders join their neighbours.

@@ -3,6 +3,7 @@ package waves
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,9 +23,9 @@ type world struct {
 	// volume is the bytes of each load, and begun has the hour of the day of each wave.
 	volume int64
 	begun  []int
-	// took is the length of each run, and a slice sends recurrence times its input.
-	took       time.Duration
+	// A slice sends recurrence times its input.
 	recurrence int64
+	fastLinks  bool
 }
 
 func newWorld() *world { return &world{volume: 1 << 20, now: time.Unix(epoch, 0)} }
@@ -39,6 +40,7 @@ func (w *world) load(site piece.Site, span Span) {
 func (w *world) tend(after time.Duration) {
 	w.now = w.now.Add(after)
 	d := w.Plan(w.units, w.slices, w.now)
+	w.History = w.Resting(d.Rest)
 	for _, i := range slices.Backward(slices.Sorted(slices.Values(d.Drop))) {
 		w.slices = slices.Delete(w.slices, i, i+1)
 	}
@@ -77,7 +79,7 @@ func (w *world) run(name string, window Span) (uncovered, read int) {
 
 func (w *world) runOf(name string, window Span) Run {
 	read := slices.DeleteFunc(slices.Clone(w.units), func(u Unit) bool { return !window.contains(u.Span) })
-	return Run{Job: fmt.Sprint(name, w.now), Name: name, Took: w.took, Submitted: w.now, Ended: w.now, Read: read, Version: int64(len(w.units)), Sent: w.volume * int64(len(read))}
+	return Run{Job: fmt.Sprint(name, w.now), Name: name, Unbound: w.fastLinks, Submitted: w.now, Ended: w.now, Read: read, Version: int64(len(w.units)), Sent: w.volume * int64(len(read))}
 }
 
 func days(first, last int) Span { return hours(24*first, 24*last+24) }
@@ -106,6 +108,24 @@ func TestASmallerDayStillGetsItsLateWaves(t *testing.T) {
 	w.volume /= 3
 	if w.play(2, 1, hours); len(w.begun) > 5 || slices.Max(w.begun) < 21 {
 		t.Errorf("waves began at %v", w.begun)
+	}
+}
+
+func TestADayOfMoreLoadsThanTheLastGetsItsWaves(t *testing.T) {
+	for name, span := range map[string]func(from, to int) Span{"by hour": hours, "by day": func(from, _ int) Span { return days(from/24, from/24) }} {
+		for _, step := range []int{6, 24} {
+			w := newWorld()
+			w.volume *= int64(step)
+			for date := range 2 {
+				w.play(date, step, span)
+				w.run("rollup", days(date, date))
+			}
+			w.volume /= int64(step)
+			w.play(2, 1, span)
+			if uncovered, _ := w.run("rollup", days(2, 2)); uncovered > 3 || len(w.begun) > 7 {
+				t.Errorf("%s, after loads of %d hours: waves at %v left %d loads", name, step, w.begun, uncovered)
+			}
+		}
 	}
 }
 
@@ -212,29 +232,52 @@ func TestLittleTrafficGetsNoSlice(t *testing.T) {
 	}
 }
 
-func TestAHurriedWindowWhoseKeysRecurGetsOneBlockUntilItsDatesAreAllNew(t *testing.T) {
-	for _, c := range []struct {
-		took       time.Duration
-		recurrence int64
-		first      int
-	}{{time.Hour, 5, 19}, {8 * time.Hour, 1, 19}, {8 * time.Hour, 5, 2 + singleDates}} {
+func TestEachEarlierDateOfAWindowIsSlicedOnce(t *testing.T) {
+	for _, recurrence := range []int64{1, 5} {
 		w := newWorld()
-		w.took, w.recurrence = c.took, c.recurrence
+		w.recurrence = recurrence
 		for date := range 45 {
 			if w.play(date, 24, hours); date < 19 {
 				continue
 			}
 			uncovered, read := w.run("window", days(date-19, date))
-			if date >= 21 && uncovered != 3 || date == 21 && read != c.first || date == 44 && read != 19 {
-				t.Errorf("%+v, day %d: %d slices leave %d loads", c, date, read, uncovered)
+			if date >= 21 && (uncovered != 3 || read != 19) {
+				t.Errorf("keys in %d loads, day %d: %d slices leave %d loads", recurrence, date, read, uncovered)
 			}
 			for range 5 {
 				w.tend(time.Minute)
 			}
 		}
-		if waits := w.Patience("window", w.now) > 0; waits != (c.took > time.Hour) {
-			t.Errorf("%+v: waiting is %v", c, waits)
+	}
+}
+
+func TestNoSliceIsMadeWhileLinksDoNotBind(t *testing.T) {
+	w := newWorld()
+	var sliced []int
+	for date := range 12 {
+		if w.play(date, 6, hours); len(w.begun) > 0 {
+			sliced = append(sliced, date)
 		}
+		w.fastLinks = date < 3 || date == 5 || date >= 8
+		w.run("rollup", days(date, date))
+	}
+	if !slices.Equal(sliced, []int{4, 5, 6, 7, 8, 9}) || !strings.Contains(w.WhyNone(w.now), "links") {
+		t.Errorf("slices were made on days %v, and are not made now since %s", sliced, w.WhyNone(w.now))
+	}
+}
+
+func TestAnEditedJobGetsSlicesAfterOneRun(t *testing.T) {
+	w := newWorld()
+	for date := range 3 {
+		w.play(date, 1, hours)
+		if before, known := w.Named("rollup"); date == 2 && known {
+			w.History, w.slices = History{}.Inheriting(before), nil
+		}
+		w.run("rollup", days(date, date))
+	}
+	w.play(3, 1, hours)
+	if uncovered, _ := w.run("rollup", days(3, 3)); uncovered != 3 {
+		t.Errorf("the night after the edit lacks %d loads, after waves at %v", uncovered, w.begun)
 	}
 }
 
@@ -250,21 +293,33 @@ func TestADaysWavesStopOnceTheyHaveCostTooMuch(t *testing.T) {
 	}
 }
 
+func TestAJobIsNotLeftWithHalfItsRowsInAFarCostlierPlan(t *testing.T) {
+	w := newWorld()
+	w.recurrence = 7
+	for date := range 3 {
+		w.play(date, 1, hours)
+		if _, read := w.run("chilled", days(date, date)); read > 0 {
+			t.Errorf("on day %d it read %d slices, after waves at %v", date, read, w.begun)
+		}
+	}
+	if !slices.Equal(w.begun, []int{12}) || w.WhyNone(w.now) == "" {
+		t.Errorf("waves began at %v", w.begun)
+	}
+}
+
 func TestSmallDatesShareASlice(t *testing.T) {
-	for _, took := range []time.Duration{time.Hour, 8 * time.Hour} {
-		w := newWorld()
-		w.took, w.recurrence, w.volume = took, 1, LeastBytes/8 // so three dates are enough
-		for date := range 50 {
-			if w.play(date, 24, hours); date < 29 {
-				continue
-			}
-			// Tonight's date is in no slice, nor are up to two at each end of the others.
-			if uncovered, read := w.run("window", days(date-29, date)); date >= 31 && (uncovered > 3*5 || read > 10) {
-				t.Errorf("runs of %v, day %d: %d slices leave %d loads", took, date, read, uncovered)
-			}
-			for range 5 {
-				w.tend(time.Minute)
-			}
+	w := newWorld()
+	w.recurrence, w.volume = 1, LeastBytes/8 // so three dates are enough
+	for date := range 50 {
+		if w.play(date, 24, hours); date < 29 {
+			continue
+		}
+		// Tonight's date is in no slice, nor are up to two at each end of the others.
+		if uncovered, read := w.run("window", days(date-29, date)); date >= 31 && (uncovered > 3*5 || read > 10) {
+			t.Errorf("day %d: %d slices leave %d loads", date, read, uncovered)
+		}
+		for range 5 {
+			w.tend(time.Minute)
 		}
 	}
 }

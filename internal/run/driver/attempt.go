@@ -125,7 +125,6 @@ func (a *attempt) prepare(recall bool) {
 	if !a.askSites(gate.running, tables) {
 		return
 	}
-	a.awaitBacklog()
 	defer gate.turnToPlan()()
 	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]tabledb.Table, error) { return gate.located(ctx, tables) })
 	if !ok {

@@ -5,7 +5,6 @@ package driver
 import (
 	"context"
 	"slices"
-	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
@@ -23,8 +22,6 @@ type Finished struct {
 	Job ledger.Job
 	// Sent is what its sites said that they had put on the links.
 	Sent int64
-	// Took is the time since it was queued.
-	Took time.Duration
 	// Input is the stored bytes of a slice's units.
 	Input int64
 	// LinksBind says that the cluster's links are scarcer than its processors, and ReadSlices that the job read some.
@@ -39,7 +36,7 @@ type Finished struct {
 
 // finished gives the call to make once the job is published. It runs within use.
 func (a *attempt) finished() (tell func()) {
-	f := Finished{Job: a.record, Sent: a.driver.Traffic().Total(), Took: a.term.now() - a.queuedAt, Input: a.input, Query: a.query, Slices: a.slices}
+	f := Finished{Job: a.record, Sent: a.driver.Traffic().Total(), Input: a.input, Query: a.query, Slices: a.slices}
 	f.Query.Observed, f.Query.Forgo = a.driver.Observed(), a.config.Forgone(a.term.atlas.Rules)
 	f.Stages, f.LinksBind, f.Held = a.stages, job.LinksBind(a.term.atlas), map[piece.ID]int64{}
 	for _, stage := range a.driver.Status(false).Stages {
@@ -56,11 +53,11 @@ func (a *attempt) finished() (tell func()) {
 	}
 }
 
-// Waiting lists the jobs that this office drives, and that have no pin yet.
-func (o *Supervisor) Waiting() (jobs []ledger.Job) {
+// Waiting lists the jobs that this office drives, and that have no pin yet. LinksBind is as in a Finished.
+func (o *Supervisor) Waiting() (jobs []ledger.Job, linksBind bool) {
 	t := o.term.Load()
 	if t == nil {
-		return nil
+		return nil, false
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -69,20 +66,7 @@ func (o *Supervisor) Waiting() (jobs []ledger.Job) {
 			jobs = append(jobs, e.record)
 		}
 	}
-	return jobs
-}
-
-// awaitBacklog lets the slicer hold a job back.
-func (a *attempt) awaitBacklog() {
-	var options job.Config
-	if a.term.AwaitBacklog == nil || options.Place(a.record.Placement) != nil || options.Unsliced {
-		return
-	}
-	a.term.AwaitBacklog(a.ctx, a.record, func() {
-		a.term.with(func() {
-			a.setWaiting(waitInQueue("the earlier dates of its window are being sliced, so that later runs need not send them"))
-		})
-	})
+	return jobs, job.LinksBind(t.atlas)
 }
 
 // Series lists those of the job's tables, as they were when it began.
@@ -102,10 +86,20 @@ func (f *SliceFinder) HasSeries(stage *piece.Stage, side int) bool {
 	return slices.ContainsFunc(f.series(), func(s ledger.Series) bool { return s.Recipe == recipe.ID })
 }
 
-func (f *SliceFinder) hasAnySeries(stages []piece.Stage) bool {
+// HasRecipe reports whether one of some stages' sides has it.
+func (f *SliceFinder) HasRecipe(stages []piece.Stage, id piece.ID) bool {
+	return hasSide(stages, func(stage *piece.Stage, side int) bool {
+		recipe, _ := f.RecipeOf(stage, side)
+		return recipe.ID == id
+	})
+}
+
+func (f *SliceFinder) hasAnySeries(stages []piece.Stage) bool { return hasSide(stages, f.HasSeries) }
+
+func hasSide(stages []piece.Stage, passes func(stage *piece.Stage, side int) bool) bool {
 	for i := range stages {
 		for side := range stages[i].Sides {
-			if f.HasSeries(&stages[i], side) {
+			if passes(&stages[i], side) {
 				return true
 			}
 		}

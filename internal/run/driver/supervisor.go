@@ -38,8 +38,6 @@ type Config struct {
 	Bind func(context.Context, ledger.Job) (ledger.Job, error)
 	// Finished, if it is set, is told of each job that this office publishes. It must not wait.
 	Finished func(Finished)
-	// AwaitBacklog, if it is set, may hold a pinned job until slices have been made for it. It calls waiting if it does.
-	AwaitBacklog func(_ context.Context, _ ledger.Job, waiting func())
 }
 
 // A Supervisor starts and watches the drivers of a node's jobs.

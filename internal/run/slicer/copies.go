@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
-	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -30,8 +28,6 @@ type copier struct {
 	*round
 	policy keep.Policy
 	keys   keep.Keys
-	// busySince reads all open jobs, so it is asked only if there is work to do.
-	busySince func() time.Time
 }
 
 // A wantedCopy is one that should exist, with the table's present columns.
@@ -58,11 +54,7 @@ func (w *wantedCopy) isHeldBy(s ledger.Series) bool {
 
 // tendCopies takes the series that are copies.
 func (r *round) tendCopies(ctx context.Context, policy keep.Policy, have []ledger.Series) (chores []*chore, _ error) {
-	c, before := copier{round: r, policy: policy}, r.busy
-	r.busy, c.busySince = time.Time{}, sync.OnceValue(func() time.Time {
-		r.busy = busySince(ctx, r.Ledger.Local(), before, r.now)
-		return r.busy
-	})
+	c := copier{round: r, policy: policy}
 	wanted, err := c.wanted(ctx, have)
 	if err != nil {
 		return nil, err

@@ -128,8 +128,7 @@ func TestACopySurvivesFaults(t *testing.T) {
 }
 
 func TestBraidChoosesKeysAndJoinsTheirFamilies(t *testing.T) {
-	t.Parallel()
-	c := cluster{labtest.StartShaped(t, labtest.Sites(3, 1), 16, 10), t}
+	c := startOnSlowLinks(t)
 	load := func() {
 		for _, site := range []piece.Site{"a", "b", "c"} {
 			for table, key := range map[string]string{"scans": "parcel", "bookings": "number"} {

@@ -8,10 +8,12 @@ import (
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/decide/slicing"
 	"braid/internal/decide/waves"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/run/driver"
 	"braid/internal/storage/keep"
@@ -42,15 +44,42 @@ func (s *Slicer) learn(ctx context.Context, policy keep.Policy, f driver.Finishe
 	}
 	s.noteUse(ctx, f)
 	sides, err := s.sidesOf(ctx, f.Slices, f.Query, f.Sent, f.Held)
+	if err != nil {
+		return err
+	}
+	before, err := s.leaveOldSeries(ctx, f, sides)
 	for _, side := range sides {
 		run := waves.Run{
-			Job: string(f.Job.ID), Name: nameOf(f.Job), Took: f.Took, Submitted: f.Job.Now, Ended: s.Ledger.Now(), Read: side.read,
+			Job: string(f.Job.ID), Name: nameOf(f.Job), Unbound: !f.LinksBind, Submitted: f.Job.Now, Ended: s.Ledger.Now(), Read: side.read,
 			Version: f.Slices.Table(side.Recipe.Table).Version, Ready: slicing.Covered(side.Fitting(), side.Eligible), Sent: side.sent,
 		}
 		slog.Debug("a job read a series", "job", f.Job.ID, "name", run.Name, "recipe", side.Recipe.ID, "input", side.Bytes, "ready", run.Ready, "sent", run.Sent)
-		err = errors.Join(err, s.record(ctx, f.Job, side, func(h waves.History) waves.History { return h.With(run) }))
+		earlier := before[tabledb.TableID(side.Recipe.Table)]
+		err = errors.Join(err, s.record(ctx, f.Job, side, func(h waves.History) waves.History { return h.Inheriting(earlier).With(run) }))
 	}
 	return err
+}
+
+// leaveOldSeries is for a job that has been edited. It takes the job from the series of its old SQL, which would otherwise
+// get slices for some nights more, and returns what was known of it there, by table.
+func (s *Slicer) leaveOldSeries(ctx context.Context, f driver.Finished, sides []side) (before map[string]waves.Demand, err error) {
+	name, before := nameOf(f.Job), map[string]waves.Demand{}
+	for _, series := range f.Slices.Series() {
+		d, known := historyOf(series).Named(name)
+		inTable := func(one side) bool { return sqltext.SameName(one.Recipe.Table, series.Table) }
+		inSeries := func(one side) bool { return one.Recipe.ID == series.Recipe }
+		if !known || !slices.ContainsFunc(sides, inTable) || slices.ContainsFunc(sides, inSeries) || f.Slices.HasRecipe(f.Stages, series.Recipe) {
+			continue
+		}
+		before[tabledb.TableID(series.Table)] = d
+		failed := s.change(ctx, series.Recipe, func(h waves.History) waves.History {
+			return h.Without(func(d waves.Demand) bool { return d.Name == name })
+		})
+		if !errors.Is(failed, core.ErrNotFound) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return before, err
 }
 
 // nameOf is the name of a job's output or table.

@@ -40,8 +40,8 @@ type Config struct {
 // A Slicer is a node's readiness to make slices.
 type Slicer struct {
 	Config
-	// Waiting lists the site's jobs that have no pin yet. It must be set before Run.
-	Waiting  func() []ledger.Job
+	// Waiting is driver.Supervisor's. It must be set before Run.
+	Waiting  func() (jobs []ledger.Job, linksBind bool)
 	finished chan driver.Finished
 	uses     useNotes
 }

@@ -22,6 +22,12 @@ func start(t *testing.T) cluster {
 	return cluster{labtest.Start(t, labtest.Sites(3, 1)), t}
 }
 
+// startOnSlowLinks is for the slices that braid chooses to make, which it does only where the links bind.
+func startOnSlowLinks(t *testing.T) cluster {
+	t.Parallel()
+	return cluster{labtest.StartShaped(t, labtest.Sites(3, 1), 16, 10), t}
+}
+
 // load adds one load at each site. Its parcels recur, and its notes do not compress.
 func (c cluster) load(day int) {
 	for _, site := range []piece.Site{"a", "b", "c"} {
@@ -58,7 +64,7 @@ func (c cluster) awaitExplained(sql, words string) {
 }
 
 func TestAJobThatRecursGetsSlicesWithinThePolicy(t *testing.T) {
-	c := start(t)
+	c := startOnSlowLinks(t)
 	c.Do("a", "policy", "--slice-bytes-per-day", "1KiB")
 	c.load(1)
 	for day := 2; day <= 3; day++ {
@@ -88,7 +94,7 @@ func TestAJobThatRecursGetsSlicesWithinThePolicy(t *testing.T) {
 }
 
 func TestAJobThatWaitsGetsSlicesWhileTheFirstSiteRestarts(t *testing.T) {
-	c := start(t)
+	c := startOnSlowLinks(t)
 	c.load(1)
 	c.Do("a", "declare", "scans", "--sites", "a,b,c", "--seal-by", "day")
 	job := c.Submit("b", window(1, 1))

@@ -3,22 +3,35 @@ package slicer
 // This file has what the lead that tends the series remembers between its rounds. A new lead only waits a little longer.
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 )
 
-// busySince gives the time since which every round has found users' jobs running, given that of the round before.
-func busySince(ctx context.Context, book *ledger.Ledger, before, now time.Time) time.Time {
-	open, _ := book.OpenJobs(ctx) // without them, a wave only begins too soon
-	if !slices.ContainsFunc(open, func(j ledger.Job) bool { return j.State == ledger.Running && !j.IsSlice() }) {
-		return time.Time{}
+// lookAtJobs lets a round ask for the users' jobs that run. That reads all open jobs, so it happens only if there is work to do,
+// or while a spell lasts, whose end would otherwise be missed.
+func (r *round) lookAtJobs(ctx context.Context) {
+	r.busyJobs = sync.OnceValue(func() []ledger.Job {
+		open, _ := r.Ledger.Local().OpenJobs(ctx) // without them, a wave only begins too soon
+		open = slices.DeleteFunc(open, func(j ledger.Job) bool { return j.State != ledger.Running || j.IsSlice() })
+		if r.spell = r.spell.After(len(open) > 0, r.now); len(open) == 0 && !r.spell.Since.IsZero() {
+			r.pause = min(r.pause, time.Second)
+		}
+		return open
+	})
+	if !r.spell.Since.IsZero() {
+		r.busyJobs()
 	}
-	return cmp.Or(before, now)
+}
+
+// busySince is the zero time unless users' jobs are running.
+func (r *round) busySince() time.Time {
+	r.busyJobs()
+	return r.spell.Since
 }
 
 // absences says since when each site that cannot be a home has been so.

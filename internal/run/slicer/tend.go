@@ -34,8 +34,7 @@ const (
 // A tender makes the rounds.
 type tender struct {
 	*Slicer
-	// busy is as busySince gave it in the last round, or zero if that did not ask.
-	busy  time.Time
+	spell waves.Spell
 	away  absences
 	turns map[piece.ID]turns // by family
 }
@@ -49,14 +48,16 @@ type round struct {
 	tables *tables
 	slices map[piece.ID][]ledger.Slice // by recipe
 	// running counts slices by family.
-	running map[piece.ID]int
-	pause   time.Duration
+	running  map[piece.ID]int
+	pause    time.Duration
+	busyJobs func() []ledger.Job
 }
 
 // A chore is what one series needs.
 type chore struct {
 	ledger.Series
 	drop  []piece.Owner
+	late  []ledger.Job // of the running slices that are to stop
 	begin []waves.Wave
 }
 
@@ -74,13 +75,14 @@ func (s *tender) tend(ctx context.Context, policy keep.Policy) (time.Duration, e
 	if err != nil {
 		return idlePause, err
 	}
+	r.lookAtJobs(ctx)
 	isCopy := func(s ledger.Series) bool { return s.Copy != nil }
 	chores, err := r.tendCopies(ctx, policy, tabledb.Except(all, func(s ledger.Series) bool { return !isCopy(s) }))
 	for _, series := range tabledb.Except(all, isCopy) {
 		c, failed := r.decide(ctx, series)
 		chores, err = append(chores, c), errors.Join(err, failed)
 	}
-	chores = slices.DeleteFunc(chores, func(c *chore) bool { return c == nil || len(c.drop)+len(c.begin) == 0 })
+	chores = slices.DeleteFunc(chores, func(c *chore) bool { return c == nil || len(c.drop)+len(c.late)+len(c.begin) == 0 })
 	r.ration(ctx, chores, allowance(policy, all, r.now))
 	pause := max(r.pause, restFactor*min(time.Since(began), idlePause))
 	var writing errgroup.Group
@@ -141,9 +143,27 @@ func (r *round) decide(ctx context.Context, series ledger.Series) (c *chore, _ e
 	} else if err != nil {
 		return c, err
 	}
+	units := table.unitsBy(h.Clock)
 	have, attempts := liveOf(r.slices[series.Recipe])
-	return r.choreOf(series, attempts, h.Plan(table.unitsBy(h.Clock), have, r.now)), nil
+	decided := h.Plan(units, have, r.now)
+	if len(decided.Rest) > 0 {
+		return nil, r.change(ctx, series.Recipe, func(h waves.History) waves.History { return h.Resting(decided.Rest) })
+	}
+	if c = r.choreOf(series, attempts, decided); len(c.begin) > 0 && waves.Yields(units, r.busySince(), r.now) {
+		c.begin = nil
+	}
+	if slices.ContainsFunc(have, isRunning) {
+		live := tabledb.Except(r.slices[series.Recipe], func(s ledger.Slice) bool { return !s.Live() })
+		for _, j := range r.busyJobs() {
+			for _, i := range h.TooLate(nameOf(j), units, have, r.now) {
+				c.late = append(c.late, live[i].Job)
+			}
+		}
+	}
+	return c, nil
 }
+
+func isRunning(s waves.Slice) bool { return s.Running }
 
 // choreOf begins nothing for a series that is stopped, or one of whose slices has just failed.
 func (r *round) choreOf(series ledger.Series, attempts []piece.Owner, decided waves.Decisions) *chore {
@@ -217,6 +237,12 @@ func (r *round) carryOut(ctx context.Context, c *chore, capped bool) error {
 	book := ledger.SlicesOf(r.Ledger)
 	if err := book.Drop(ctx, c.drop...); err != nil {
 		return err
+	}
+	for _, j := range c.late { // one that has just been published stays, since the job may have chosen it
+		if _, err := r.Ledger.Fail(ctx, j.Attempt, j.Epoch, "the job that it was for has begun"); err != nil && !errors.Is(err, core.ErrFenced) {
+			return err
+		}
+		slog.Info("a slice is too late for its job", "table", c.Table)
 	}
 	for _, wave := range c.begin {
 		if capped { // the guess is charged first, since a slice that fails has sent bytes too

@@ -3,6 +3,7 @@ package slicer
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -28,9 +29,14 @@ func unitsOf(table tabledb.Table, clock string) (units []waves.Unit) {
 			spans[name] = waves.Span{From: p.Start.Unix(), To: p.End.Unix()}
 		}
 	}
+	sealed := map[tabledb.Seal]bool{}
+	for _, seal := range table.Seals {
+		sealed[seal] = true
+	}
 	for _, load := range table.Loads {
 		for _, p := range load.Partitions {
 			u := waves.Unit{Unit: ledger.UnitOf(load, p.Name), Span: spans[p.Name], Site: load.Site, Bytes: p.Bytes, Since: load.Since, Arrived: load.Committed}
+			u.Sealed = sealed[tabledb.Seal{Site: load.Site, Partition: dateOf(p.Name, u.Span)}]
 			if u.Span == (waves.Span{}) {
 				u.Span = spanOf(load.Stats, clock)
 			}
@@ -39,6 +45,14 @@ func unitsOf(table tabledb.Table, clock string) (units []waves.Unit) {
 	}
 	slices.SortStableFunc(units, func(a, b waves.Unit) int { return cmp.Compare(a.Since, b.Since) })
 	return units
+}
+
+// dateOf gives the partition of a whole date, for one of that date or of an hour.
+func dateOf(partition string, span waves.Span) string {
+	if time.Duration(span.To-span.From)*time.Second < 24*time.Hour {
+		return path.Dir(partition)
+	}
+	return partition
 }
 
 // spanOf widens a column's bounds to whole hours, or to whole days if it has dates.

@@ -31,8 +31,9 @@ type sighting struct {
 func (w *waiters) look(ctx context.Context, _ keep.Policy) (_ time.Duration, err error) {
 	began := time.Now()
 	seen, tables := map[tabledb.JobID]sighting{}, w.newTables()
-	for _, j := range w.Waiting() {
-		if len(j.Inputs) > 0 || j.IsUnbound() {
+	jobs, linksBind := w.Waiting()
+	for _, j := range jobs {
+		if !linksBind || len(j.Inputs) > 0 || j.IsUnbound() {
 			continue
 		}
 		input, version := tables.of(ctx, j)
