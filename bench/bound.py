@@ -1,4 +1,4 @@
-"""The least time in which the links could carry a cold night. It knows nothing of braid.
+"""The least time in which the links could carry a night, cold or after a day of copying. It knows nothing of braid.
 
 A linear program chooses among all merge trees, relays, reducers and second sites. It foresees the links' rates, and pays nothing
 for computing. Rows are as large as in sorted zstd Parquet, and of each group's min or max only the winning value is sent.
@@ -39,6 +39,10 @@ class Shuffle:
         """What it sends without relays, if the site with the most rows reduces them and the whole output is copied."""
         return float(self.held_mb().sum() - self.held_mb().max() + self.output)
 
+    def last_load(self, share: float) -> "Shuffle":
+        """What is left of it once all but a share of its rows lie at both sites. Keys that recur would make that larger."""
+        return Shuffle(self.plain * share, self.merged * share, self.output * share)
+
 
 def members(sites: int) -> np.ndarray:
     return (np.arange(1 << sites)[:, None] >> np.arange(sites)) & 1
@@ -49,6 +53,26 @@ def merged_sizes(held: np.ndarray, shrinks_to: float) -> np.ndarray:
     norms = lambda p: (members(len(held)) @ (held / held.max()) ** p) ** (1 / p) * held.max()
     excess = lambda p: norms(p)[-1] - shrinks_to * held.sum()
     return norms(1 if excess(1) <= 0 else 50 if excess(50) >= 0 else brentq(excess, 1, 50))
+
+
+def by_home(held: np.ndarray, slabs: np.ndarray, output: float, shrinks_to: float) -> list[Shuffle]:
+    """Divides the sites' MB by the site that has most of each stretch of keys. `slabs` has each site's bytes in those stretches."""
+    shares = slabs / np.maximum(1, slabs.sum(axis=1, keepdims=True)) if slabs.any() else np.ones((len(held), 1))
+    shares[~shares.any(axis=1)] = 1 / shares.shape[1]
+    homes = homes_of(shares)
+    parts = [part for home in set(homes) if (part := held * shares[:, homes == home].sum(axis=1)).any()]
+    return [Shuffle(sizes, sizes, output * part.sum() / held.sum()) for part in parts for sizes in [merged_sizes(part, shrinks_to)]]
+
+
+def homes_of(shares: np.ndarray) -> np.ndarray:
+    """The site that has far more of its own keys in each stretch than the others do, or -1."""
+    return np.where(shares.max(axis=0) > 2 * np.median(shares, axis=0), shares.argmax(axis=0), -1)
+
+
+def capped(scenario: dict, mbps: float) -> dict:
+    """The scenario with no link faster than its gateways."""
+    cap = lambda each: each | {"mbps": min(each["mbps"], mbps)} if "mbps" in each else each
+    return scenario | {key: list(map(cap, scenario.get(key) or [])) for key in ("links", "events")}
 
 
 def parquet_mb(setup: str, queries: Sequence[str]) -> np.ndarray:
@@ -81,7 +105,7 @@ def sizes_by_home(views: Sequence[str], all_views: str, partial: str, stays: boo
     for site, stretch, count in found:
         counts[int(site), int(stretch)] = int(count)
     shares = counts / np.maximum(1, counts.sum(axis=1, keepdims=True))
-    homes = np.where(shares.max(axis=0) > 2 * np.median(shares, axis=0), shares.argmax(axis=0), -1)
+    homes = homes_of(shares)
     parts = dict(enumerate(np.eye(sites))) if stays else {int(home): shares[:, homes == home].sum(axis=1) for home in set(homes)}
 
     def sizes(part: np.ndarray) -> np.ndarray:

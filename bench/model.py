@@ -38,9 +38,10 @@ def lines(recording):
     for site, logged in recording["logs"].items():
         for what, text in logged:
             line = {key: json.loads(value) if value[0] == '"' else value for key, value in FIELD.findall(text)}
-            for key in line.keys() - {"owner", "name", "stage", "of", "op", "wrote", "json"}:
+            for key in line.keys() - {"owner", "name", "stage", "of", "op", "wrote", "json", "sliced"}:
                 line[key] = float(line[key])
             if what == "task":
+                line["sliced"] = line.get("sliced") == "true"
                 line["wrote"] = [int(size) for size in line["wrote"].strip("[]").split()]
             yield what, SimpleNamespace(site=SITES.index(site), **line)
 
@@ -50,6 +51,7 @@ class Stage:
 
     def __init__(self):
         self.spec, self.layout, self.sites, self.heads, self.overlaps, self.scans, self.tasks = None, None, [], [], [], {}, {}
+        self.slices = {}  # the attempts that each side read, by its number as text
 
     def hear(self, what, line):
         if what == "scan":
@@ -57,7 +59,7 @@ class Stage:
         elif what == "task":  # a rerun replaces the first
             self.tasks[line.op, line.site * (line.op != "reduce"), line.of, line.kind, line.batch, line.group, line.cover] = line
         elif what == "feed":
-            self.sites = [SITES.index(site) for site in line.json["Sites"]]
+            self.sites, self.slices = [SITES.index(site) for site in line.json["Sites"]], line.json.get("Slices") or {}
         else:
             self.layout, self.overlaps = short(line.json["ID"]), line.json["Overlaps"] or []
             self.heads = [head["Share"] for head in line.json.get("Heads") or []]
@@ -308,7 +310,17 @@ def write_profile(root, models, split_rows=0):
         turns[kind(name)], jobs[name] = turns[kind(name)] + 1, model.jobs[name]
     stages = {id: stage for model in models for id, stage in model.stages.items()}
     profile = {"Sites": SITES, "Tables": models[0].tables(), "Stages": list(stages.values()), "Jobs": jobs, "SplitRows": split_rows}
+    save_profile(root, profile)
+
+
+def save_profile(root: Path, profile: dict) -> None:
     (root / "profile.json").write_text(json.dumps(profile) + "\n")
+
+
+def merged_share(stage: dict) -> float:
+    """What is left of all sites' pieces of a profile's stage once they are merged."""
+    apart = sum(overlap["Share"] * overlap["Cover"].bit_count() for overlap in stage["Overlaps"])
+    return 1 / apart if apart and any(side["Combine"] for side in stage["Spec"]["Sides"]) else 1
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Keeps what model.py needs of a run in one small file.
 
-The run is what `BRAID_LOG=debug bench/run NAME --keep RUN` left, or `BRAID_LOG=debug bench/days.py DIR --logs RUN`.
+The run is what `BRAID_LOG=debug bench/run NAME --keep RUN` left, or `--logs RUN` of days.py or warehouse.py.
 """
 import argparse
 import json
@@ -13,17 +13,39 @@ from pathlib import Path
 LINE = re.compile(r'msg="profile (\w+)" (.*)')
 NAMED = re.compile(r'msg="profile plan" owner=(job-\S+) name=([\w-]+)')
 
+SLICE = re.compile(r"job-(s[0-9a-f]{12})")
+
 
 def read(run):
     """A run's processor seconds and, by site, the lines of its profile. The run is a folder, or this script's file."""
     if run.is_file():
         return json.loads(lzma.decompress(run.read_bytes()))
+    if (run / "jobs").is_dir():
+        return read_warehouse(run)
     logs = {}
     for path in sorted(run.glob("logs/*/*")):
         logs.setdefault(path.parent.name, []).extend(LINE.findall(path.read_text(errors="replace")))
     if not any(logs.values()):
         sys.exit(f"{run} has no profile in its logs; run it with BRAID_LOG=debug")
     return {"cpu_s": json.loads((run / "report.json").read_text())["cpu_s"], "logs": logs}
+
+
+def read_warehouse(run: Path) -> dict:
+    """The same for the last night of warehouse.py, with the jobs that made the slices which it read. Each job gets its file's name."""
+    report = json.loads((run / "report.json").read_text())
+    names = {job["id"]: job["name"] for job in report["nights"][-1]["jobs"]}
+    found = sorted((line, path.parent.name) for path in run.glob("*/*.log") for line in path.read_text(errors="replace").splitlines() if LINE.search(line))
+    lines = [(site, *match.groups()) for line, site in found if (match := LINE.search(line)) and line.count("msg=") == 1]  # a kill may cut one short
+    job_of = lambda text: text.split("-")[1]
+    feeds = "".join(text for _, what, text in lines if what == "feed" and job_of(text) in names)
+    names |= {job: job for job in re.findall(r"job-(s\w+)", feeds)}
+    logs: dict[str, list] = {}
+    for site, what, text in lines:
+        if job_of(text) in names:
+            logs.setdefault(site, []).append((what, re.sub(r" name=\S+", f" name={names[job_of(text)]}", text, count=1)))
+    by_day = sum(float(cpu) for _, _, text in lines if job_of(text) in names and SLICE.search(text[:30]) for cpu in re.findall(r" cpu_s=(\S+)", text))
+    return {"cpu_s": report["figures"]["night_cpu_s"] + by_day, "logs": logs, "scenario": report["scenario"],
+            "scale": report["options"]["scale"], "hour_s": report["options"]["hour_s"]}
 
 
 def read_night(run, night, cpu_s):

@@ -30,6 +30,22 @@ def recorded(run):
     return str(Path(__file__).parent / "recorded" / run)
 
 
+def scenario(root: Path, name: str, seed: int) -> dict:
+    model.write_scenario(root, name, seed, 1, SPEED)
+    spec = yaml.safe_load((root / "scenario.yaml").read_text())
+    for site, nodes in zip(spec["sites"], NODES):
+        site.update(nodes=nodes, cores=CORES)
+    return spec
+
+
+def cluster(seed: int) -> dict:
+    """The reference night's nodes, links and events, without its jobs."""
+    with tempfile.TemporaryDirectory() as scratch:
+        spec = scenario(Path(scratch), "night", seed)
+    night(spec, argparse.Namespace(shrink=1, at_once=True))
+    return {key: spec[key] for key in ("sites", "links", "events")}
+
+
 def night(spec, args):
     """All its times grow with the data, and Hamburg is dark for 30 minutes from hour 1. Returns its scale."""
     for timed in spec["jobs"] + spec["events"]:
@@ -82,10 +98,7 @@ if __name__ == "__main__":
     replanned = args.what == "night" and not args.run
     args.run = args.run or [recorded(run) for run in RECORDED[args.what]]
     name, enlarge = {"night": ("night", night), "exchange": ("drift", exchange)}[args.what]
-    model.write_scenario(args.dir, name, args.seed, 1, SPEED)
-    spec = yaml.safe_load((args.dir / "scenario.yaml").read_text())
-    for site, nodes in zip(spec["sites"], NODES):
-        site.update(nodes=nodes, cores=CORES)
+    spec = scenario(args.dir, name, args.seed)
     scale = enlarge(spec, args)
     (args.dir / "scenario.yaml").write_text(yaml.safe_dump(spec, default_flow_style=None, sort_keys=False))
     split_rows = max(make.ROWS_PER_FILE, SPLIT_ROWS / args.shrink) if args.what == "night" else 0

@@ -61,6 +61,7 @@ def report(plan: Plan, nights: list[Night], figures: dict[str, float], bad: list
     return {"braid": args.braid, "mode": args.mode, "options": asdict(plan.options), "figures": figures, "bad": bad,
             "night_start": nights[-1].due, "night_end": nights[-1].due + figures["night_s"], "changed": sorted(plan.changed),
             "plain_mb": {model.name: plan.megabytes({model.name}) for model in plan.nights[plan.last]},
+            "scenario": plan.scenario(plan.rate) | {"events": [{"at": f"{at}s", **event} for at, event in plan.events() if at >= 0]},
             "dark_site": plan.dark, "failed_node": plan.failing, "killed_site": plan.killed, "nights": list(map(described, nights))}
 
 

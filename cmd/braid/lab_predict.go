@@ -20,20 +20,21 @@ import (
 func labPredictVerb() *cobra.Command {
 	var night sim.Night
 	var traced, each bool
-	var diskMB, portMbps float64
+	var diskMB, portMbps, gatewayMbps float64
 	var out string
 	cmd := &cobra.Command{
 		Use:   "predict DIR",
 		Short: "Simulate a scenario's night, with the real deciders and no data",
 		Long: `Simulate a scenario's night. The real deciders drive modelled nodes and links, so
 it needs neither root nor data. DIR has scenario.yaml, jobs/ and profile.json, as
-bench/model.py writes them from the logs of a real run.`,
+bench/model.py writes them from the logs of a real run. If the profile has a day,
+as from bench/model_day.py, its tables are copied first.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if traced {
 				night.Trace = cmd.ErrOrStderr()
 			}
-			night.Hardware = sim.Hardware{Disk: diskMB * 1e6, Port: portMbps * 1e6 / 8}
+			night.Hardware = sim.Hardware{Disk: diskMB * 1e6, Port: portMbps * 1e6 / 8, Gateway: gatewayMbps * 1e6 / 8}
 			p, err := predict(cmd.Context(), args[0], &night)
 			if err != nil {
 				return err
@@ -42,6 +43,9 @@ bench/model.py writes them from the logs of a real run.`,
 				for _, job := range slices.Sorted(maps.Keys(p.Waits)) {
 					fmt.Printf("%s wait_s=%.2f\n", job, p.Waits[job].Seconds())
 				}
+			}
+			if p.Copying > 0 {
+				fmt.Printf("by day: loads=%d wan_mb=%.1f longest_copying_s=%.0f\n", night.Played, float64(p.DayBytes)/1e6, p.Copying.Seconds())
 			}
 			waits := slices.Sorted(maps.Values(p.Waits))
 			fmt.Printf("simulated: jobs=%d wan_mb=%.1f cpu_s=%.0f median_wait_s=%.2f makespan_s=%.2f scanned_mb=%d scan_fetched_mb=%d fetched_mb=%d written_mb=%d\n",
@@ -60,6 +64,8 @@ bench/model.py writes them from the logs of a real run.`,
 	flags.IntVar(&night.Machine.Nodes, "nodes-per-machine", 0, "that share those cores (default: all)")
 	flags.Float64Var(&diskMB, "disk-mb", 1500, "that each machine's disk reads or writes in a second; 0 for no limit")
 	flags.Float64Var(&portMbps, "port-mbps", 10_000, "of each machine inside its site; 0 for no limit")
+	flags.Float64Var(&gatewayMbps, "gateway-mbps", 1100, "the most that a link's gateway carries; 0 for no limit")
+	flags.IntVar(&night.Played, "loads", 2, "how many of the day's loads before the last are copied by simulated jobs; earlier ones are put in place")
 	flags.DurationVar(&night.Step, "step", 0, "the least time between decisions; a long one is quicker, and makes braid look slower")
 	flags.StringVar(&out, "out", "", "a folder for report.json, with jobs and links as in a real run's")
 	flags.BoolVar(&traced, "trace", false, "print every order, report and task")

@@ -43,7 +43,11 @@ func coded(rows []row, stored piece.Stored) []row {
 	}
 	rows = slices.Clone(rows)
 	for i := range rows {
-		rows[i].value ^= mix(uint64(stored[0][1]))
+		if slices.Equal(stored, madeByDay) {
+			rows[i].key >>= serialBits
+		} else {
+			rows[i].value ^= mix(uint64(stored[0][1]))
+		}
 	}
 	return rows
 }

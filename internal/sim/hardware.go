@@ -7,7 +7,11 @@ import "time"
 // scratch is read from the cache, and written behind the task's back, which delays only the reads that follow.
 
 // Hardware has the rates of each machine, in bytes a second. Zero is boundless.
-type Hardware struct{ Disk, Port float64 }
+type Hardware struct {
+	Disk, Port float64
+	// Gateway is the most that one link carries, since each byte crosses its gateway's port twice (journal/cold-night-at-size.md).
+	Gateway float64
+}
 
 // These are processor seconds for each byte, measured on a busy AMD EPYC (journal/locality.md). A task is charged for both ends of its fetches.
 const (

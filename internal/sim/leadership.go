@@ -206,8 +206,11 @@ func (t *leadership) resolve(r lead.Resolve) {
 	splits, sliced := make([][]piece.Split, len(r.Feed.Stage.Sides)), t.lookUpSlices(&r)
 	for i, side := range r.Feed.Stage.Sides {
 		if side.Scan != nil {
+			if r.Feed.MakesSlice {
+				sliced[i] = t.queryOf(r.Attempt).makes.Units
+			}
 			for _, s := range t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site) {
-				if len(sliced[i]) == 0 || !slices.Contains(sliced[i], s.unit()) {
+				if r.Feed.MakesSlice == (len(sliced[i]) > 0 && slices.Contains(sliced[i], s.unit())) {
 					splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows, Home: s.home, Owner: loads})
 				}
 			}

@@ -25,6 +25,8 @@ type query struct {
 	submitted, ended time.Duration
 	manifest         *piece.Manifest
 	published        map[piece.Hash]bool // its files
+	makes            *slice              // if it is a slice's job
+	then             []func()            // are called once it has ended
 }
 
 func (w *world) queryOf(attempt piece.Owner) *query {
@@ -79,6 +81,9 @@ func (w *world) record(q *query, j ledger.Job) {
 	w.logged = append(w.logged, w.now)
 	for _, s := range w.sites {
 		w.after(w.ledgerDelay(s), func() { w.catchUp(s) })
+	}
+	for ; j.State.Ended() && len(q.then) > 0; q.then = q.then[1:] {
+		q.then[0]()
 	}
 }
 

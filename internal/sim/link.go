@@ -49,7 +49,7 @@ func (l *link) setRate(rate float64) {
 	if rate == 0 {
 		l.cut = 1
 	} else {
-		l.cut, l.rate = 0, rate
+		l.cut, l.rate = 0, min(rate, cmp.Or(l.hardware.Gateway*goodput, rate))
 	}
 }
 

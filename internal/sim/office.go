@@ -241,7 +241,9 @@ func (a *attempt) start(pins []tabledb.Pin, recall bool) {
 			}
 		}
 	}
-	c.Small = a.small
+	if c.Small = a.small; a.query.makes != nil {
+		a.query.makes.configure(&c, a.world)
+	}
 	if err := c.Place(j.Placement); err != nil {
 		a.violate("%v", err)
 	}
@@ -290,6 +292,9 @@ func (a *attempt) decide() {
 	if decisions.Plan != nil {
 		a.after(a.pace.plan, func() { a.tell(func(d *job.Driver) { a.plan(d, decisions.Plan) }) })
 	}
+	if decisions.Homes != nil {
+		*a.query.makes.series.homes = *decisions.Homes
+	}
 	if decisions.Publish != nil {
 		a.publish(*decisions.Publish)
 	}
@@ -304,7 +309,7 @@ func (a *attempt) decide() {
 
 func (a *attempt) plan(d *job.Driver, observed map[piece.ID]piece.Observed) {
 	stages := a.kernel.plan(a.query, observed)
-	for i := 0; i < len(stages) && a.offer != nil; i++ {
+	for i := 0; i < len(stages) && a.offer != nil && a.query.makes == nil; i++ {
 		d.Offered(stages[i].ID, a.offer(&stages[i], a.pins))
 	}
 	d.Planned(stages)

@@ -25,6 +25,8 @@ type Night struct {
 	Machine struct{ Nodes, Cores int }
 	// Hardware is each machine's.
 	Hardware Hardware
+	// Played is how many of the day's loads before the last are copied by real jobs. Earlier ones are put where the first of those went.
+	Played int
 	// Step is the least time between a decider's decisions. A long one is
 	// quicker to simulate, and makes braid look slower than it is.
 	Step  time.Duration
@@ -39,6 +41,9 @@ type Prediction struct {
 	Inside   Inside
 	CPU      time.Duration // of all tasks
 	Links    []LinkUse
+	// Copying is the longest time from one of the day's loads until all was copied, and DayBytes is what crossed the links meanwhile.
+	Copying  time.Duration
+	DayBytes int64
 }
 
 // A LinkUse is what a link carried and what it could have, in bytes for each second from time 0.
@@ -52,6 +57,8 @@ const (
 	goodput = 0.94
 	// longestNight ends a prediction in which some job never does.
 	longestNight = 48 * time.Hour
+	// warmUp lets the leads settle before anything is asked of them.
+	warmUp = 3 * time.Second
 )
 
 // Predict plays a night without its data.
@@ -60,27 +67,35 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 		return Prediction{}, err
 	}
 	w := newWorld(1, s.Trace)
-	const warmUp = 3 * time.Second // for leads to settle, before time 0
-	var links []LinkUse
+	p, zero := Prediction{Waits: map[string]time.Duration{}}, warmUp
+	var jobs []*query
 	violation := w.play(func() {
-		w.build(s, warmUp)
-		links = w.meterLinks(warmUp)
-		if !w.runUntil(longestNight, func() bool { return ctx.Err() != nil || len(w.queries) == len(s.Jobs) && w.allEnded() }) {
+		k := w.build(s)
+		if len(k.Day.Dates) > 0 {
+			p.Copying, p.DayBytes = k.playDay(ctx, max(s.Played, 1)), w.carried()
+			zero, w.inside = w.now, Inside{}
+			for _, n := range w.nodes {
+				n.worked = 0
+			}
+		}
+		jobs, p.Links = k.schedule(s, zero-w.now), w.meterLinks(zero-w.now)
+		isOpen := func(q *query) bool { return !q.State.Ended() }
+		if !w.runUntil(zero+longestNight, func() bool { return ctx.Err() != nil || !slices.ContainsFunc(jobs, isOpen) }) {
 			w.violate("jobs do not end: %s", w.stuck())
 		}
 	})
 	if ctx.Err() != nil {
-		return Prediction{}, fmt.Errorf("stopped %v into the night: %w", w.now-warmUp, ctx.Err())
+		return Prediction{}, fmt.Errorf("stopped %v into the night: %w", w.now-zero, ctx.Err())
 	}
 	if violation != "" {
 		return Prediction{}, errors.New("simulate the night: " + violation)
 	}
-	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried(), Inside: w.inside, Links: links}
-	for _, q := range w.queries {
+	p.WANBytes, p.Inside = w.carried()-p.DayBytes, w.inside
+	for _, q := range jobs {
 		if q.State == ledger.Failed {
 			slog.Warn("a job failed in the simulation", "job", q.Name, "reason", q.Reason)
 		}
-		p.Makespan, p.Waits[q.Name] = max(p.Makespan, q.ended-warmUp), q.ended-q.submitted
+		p.Makespan, p.Waits[q.Name] = max(p.Makespan, q.ended-zero), q.ended-q.submitted
 	}
 	for _, n := range w.nodes {
 		p.CPU += n.worked
@@ -107,11 +122,14 @@ func (w *world) carried() (bytes int64) {
 	return bytes
 }
 
-// meterLinks returns each link's use, and adds to that every second from the time zero.
-func (w *world) meterLinks(zero time.Duration) []LinkUse {
+// meterLinks returns each link's use, and adds to that every second once the night has begun.
+func (w *world) meterLinks(beginsIn time.Duration) []LinkUse {
 	var links []*link
 	w.eachLink(func(l *link) { links = append(links, l) })
 	uses, before := make([]LinkUse, len(links)), make([]float64, len(links))
+	for i, l := range links {
+		before[i] = l.carried
+	}
 	var read func()
 	read = func() {
 		for i, l := range links {
@@ -125,7 +143,7 @@ func (w *world) meterLinks(zero time.Duration) []LinkUse {
 		}
 		w.after(time.Second, read)
 	}
-	w.after(zero+time.Second, read)
+	w.after(beginsIn+time.Second, read)
 	return uses
 }
 
@@ -138,8 +156,8 @@ func (w *world) logProgress(zero time.Duration) {
 	})
 }
 
-// build makes the night's cluster, and sets its jobs and events to happen from the time zero.
-func (w *world) build(s Night, zero time.Duration) {
+// build makes the night's cluster.
+func (w *world) build(s Night) profiled {
 	k := profiled{w, s.Profile, slices.ContainsFunc(s.Sites, func(site scenario.Site) bool { return site.DiskMB > 0 })}
 	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
 	for _, site := range s.Sites {
@@ -152,26 +170,43 @@ func (w *world) build(s Night, zero time.Duration) {
 	w.shareMachines(s.Machine.Nodes, s.Machine.Cores)
 	w.hardware = s.Hardware
 	k.load()
-	for i, j := range s.Jobs {
-		w.after(zero+j.At, func() {
-			spec := ledger.Spec{Name: j.Name, User: j.User, Priority: j.Priority, Placement: s.Placement, Tables: s.Profile.Reads(j.Name)}
-			if j.Deadline > 0 {
-				spec.Deadline = epoch.Add(w.now + j.Deadline)
-			}
-			q, at := &query{submitted: w.now}, w.sites[i%len(w.sites)]
-			w.after(2*w.ledgerDelay(at), func() { w.submit(q, spec, at) }) // to pin its input, and to write it
-		})
-	}
 	w.start(func(a, b *site) (float64, time.Duration) {
 		l := s.Links[slices.IndexFunc(s.Links, func(l scenario.Link) bool {
 			return l.Between == [2]piece.Site{a.name, b.name} || l.Between == [2]piece.Site{b.name, a.name}
 		})]
 		return payload(l.Mbps), seconds(l.RTTms / 1000)
 	})
-	w.after(zero, func() { w.logProgress(zero) })
-	for _, e := range s.Events {
-		w.after(zero+e.At, func() { w.happen(s.Scenario, e) })
+	return k
+}
+
+// schedule sets the night's jobs and events to happen, and returns the jobs.
+func (k profiled) schedule(s Night, beginsIn time.Duration) []*query {
+	jobs := make([]*query, len(s.Jobs))
+	for i, j := range s.Jobs {
+		q := &query{submitted: k.now + beginsIn + j.At}
+		jobs[i], q.then = q, []func(){func() { k.keepOutput(q) }}
+		k.after(beginsIn+j.At, func() {
+			spec := ledger.Spec{Name: j.Name, User: j.User, Priority: j.Priority, Placement: s.Placement, Tables: k.Reads(j.Name)}
+			if j.Deadline > 0 {
+				spec.Deadline = epoch.Add(k.now + j.Deadline)
+			}
+			k.submitWhenWritten(q, spec, k.sites[i%len(k.sites)])
+		})
 	}
+	k.after(beginsIn, func() { k.logProgress(k.now) })
+	for _, e := range s.Events {
+		k.after(beginsIn+e.At, func() { k.happen(s.Scenario, e) })
+	}
+	return jobs
+}
+
+// submitWhenWritten holds a job back until the jobs whose outputs it reads have ended.
+func (k profiled) submitWhenWritten(q *query, spec ledger.Spec, at *site) {
+	if slices.ContainsFunc(spec.Tables, func(name string) bool { return k.tables[name] == nil }) {
+		k.after(k.pace.tick, func() { k.submitWhenWritten(q, spec, at) })
+		return
+	}
+	k.after(2*k.ledgerDelay(at), func() { k.submit(q, spec, at) }) // to pin its input, and to write it
 }
 
 // payload is the bytes of files that so many megabits carry.

@@ -24,29 +24,34 @@ type profiled struct {
 	limitedDisks bool
 }
 
+// load leaves empty the tables that arrive during the day.
 func (k profiled) load() {
 	for _, name := range slices.Sorted(maps.Keys(k.Tables)) {
 		t := &table{name: name, version: 1}
 		k.tables[name] = t
+		if k.Day.Dates[name] > 0 {
+			continue
+		}
 		for _, at := range k.sites {
 			splits, loads := k.Splits(name, at.name), max(k.Loads, 1)
 			for l := range loads {
-				// As in package deal, each load goes round the nodes in an order of its own.
-				circle := slices.Clone(at.nodes)
-				k.rng.Shuffle(len(circle), func(i, j int) { circle[i], circle[j] = circle[j], circle[i] })
-				for i, s := range splits[l*len(splits)/loads : (l+1)*len(splits)/loads] {
-					t.add(circle, i*splitCopies, s.File, s.Rows)
-				}
+				t.deal(k.rng, at, splits[l*len(splits)/loads:(l+1)*len(splits)/loads])
 			}
 		}
 	}
 }
 
 func (k profiled) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
+	if q.makes != nil {
+		return k.Plan(q.makes.series.name, nil)
+	}
 	return k.Plan(q.Name, observed)
 }
 
 func (k profiled) prune(stage *piece.Stage, side int, at *site, all []piece.Split) []piece.Split {
+	if table := stage.Sides[side].Scan.Table; k.Day.Dates[table] > 0 || k.Day.Writers[table] != "" {
+		return slices.DeleteFunc(all, func(s piece.Split) bool { return !k.Scans(stage.ID, side, s.File) })
+	}
 	from, before := k.Window(stage.ID, side, at.name)
 	for i := from + 1; i < before-1 && before-from < len(all); i++ {
 		all[i].Meets = math.MaxUint64 // only the splits at a window's ends have rows outside it
@@ -97,6 +102,9 @@ func (k profiled) mayNotFit(*query) bool { return k.limitedDisks }
 
 // checkOutput can only count. Each group's rows are rounded down.
 func (k profiled) checkOutput(q *query, _ []tabledb.Pin, m piece.Manifest) {
+	if q.makes != nil {
+		return
+	}
 	var rows float64
 	for _, part := range m.Parts {
 		rows += float64(part.Rows)

@@ -20,6 +20,8 @@ type program struct {
 	// guess is the bytes that its plan expects of each stage.
 	guess int64
 	coins map[[3]uint64]int
+	// only has the units that it reads, if it makes a slice.
+	only []piece.Unit
 }
 
 func (w *trial) submitProgram(p *program, spec ledger.Spec, driver *site) {
@@ -34,10 +36,10 @@ func (w *trial) submitProgram(p *program, spec ledger.Spec, driver *site) {
 	if w.confine != nil {
 		w.confine(p)
 	}
-	if w.offer != nil {
+	if w.offer != nil && w.serials == nil {
 		w.drawSlices(p)
 	}
-	if w.copies {
+	if w.copies && w.serials == nil {
 		w.drawCopies(p)
 	}
 	q := new(query)
@@ -62,6 +64,9 @@ type step struct {
 	drops uint64
 	// rowBytes and partBytes are a toy row's size in a piece and in a part.
 	rowBytes, partBytes float64
+
+	// serials is set if it only copies its table.
+	serials map[uint64]uint32
 
 	// These are as in piece.Stage.
 	region, partRegion piece.Region
@@ -118,6 +123,8 @@ func (w *trial) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 				side.Map = fmt.Sprint(s.number, s.keys, s.drops)
 				if s.hashed {
 					side.Map += " hashed"
+				} else if s.serials != nil {
+					side.Map += " copied"
 				}
 			}
 			if from.table != "" {
@@ -170,6 +177,9 @@ func digest(rows []row) (d row) {
 // mapRows maps one split or part. A coin moves rows to other keys, so mixing two
 // runs loses some rows and doubles others.
 func (s *step) mapRows(sideNumber int, input []row, whole row, t toss) (out []row) {
+	if s.serials != nil {
+		return s.copied(input)
+	}
 	var coin coins
 	for i, r := range input {
 		switch scan := s.sides[sideNumber].table != ""; {
@@ -197,7 +207,9 @@ func (s *step) mapRows(sideNumber int, input []row, whole row, t toss) (out []ro
 // reduceRows makes one row of each key's combined rows.
 func (s *step) reduceRows(combined []row, whole row, t toss) (out []row) {
 	const role = 99
-	if len(s.sides) == 0 {
+	if s.serials != nil {
+		return combined
+	} else if len(s.sides) == 0 {
 		return []row{{value: mix(s.number, whole.value), coins: whole.coins}}
 	}
 	for _, r := range combined {
@@ -233,7 +245,9 @@ func (w *trial) answer(p *program, pins []tabledb.Pin, t toss) []row {
 				continue
 			}
 			for _, split := range w.tables[side.table].pinned(pins[at].Version, nil) {
-				mapped = append(mapped, s.mapRows(n, w.files[split.Hash].rows, whole(side.wholes), t)...)
+				if p.only == nil || slices.Contains(p.only, split.unit()) {
+					mapped = append(mapped, s.mapRows(n, w.files[split.Hash].rows, whole(side.wholes), t)...)
+				}
 			}
 		}
 		outputs[i] = s.reduceRows(combine(mapped), whole(s.wholes), t)

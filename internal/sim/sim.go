@@ -6,7 +6,7 @@
 // generator drive it all, so a seed always gives the same run. The world knows
 // nothing of rows: what tasks cost and write is up to the kernel that it is given.
 //
-// Predict says how long a night would take. Its kernel has only sizes, which
+// Predict says how long a night would take, after the day in which its tables are copied. Its kernel has only sizes, which
 // package profile works out from a real run.
 //
 // The tests use the same world to look for bugs in the deciders, with a kernel of
@@ -51,7 +51,7 @@ type world struct {
 	inside   Inside
 
 	tables  map[string]*table
-	slices  []*slice
+	slices  []*slice // those that have been published
 	queries []*query
 	byID    map[tabledb.JobID]*query
 	log     []ledger.Job    // every version of every record

@@ -9,11 +9,28 @@ import (
 	"braid/internal/ledger"
 )
 
-// A slice is one that has been published. Every site learns at once that it has been dropped.
+// A slice has no attempt or parts until it is published. Every site learns at once that it has been dropped.
 type slice struct {
 	job.Published
 	table   string
 	dropped bool
+	series  *series
+	job     *query // that makes it, unless it was put in place
+}
+
+func (s *slice) isRunning() bool { return s.job != nil && !s.job.State.Ended() }
+
+// hold puts each part on two nodes of its sites, as the slice's job would have.
+func (s *slice) hold(w *world) {
+	for _, part := range s.Parts {
+		for _, name := range part.Sites {
+			nodes := w.byName[name].nodes
+			first := w.rng.IntN(len(nodes))
+			for i := range min(2, len(nodes)) {
+				nodes[(first+i)%len(nodes)].hold(s.Attempt, part.File, true)
+			}
+		}
+	}
 }
 
 func (w *world) sliceOf(owner piece.Owner) *slice {

@@ -207,7 +207,7 @@ func (w *trial) noteSlices(a *attempt, feed *order.Feed) {
 			w.reach("a second side read a slice")
 		}
 		for _, share := range read.Readers {
-			if len(feed.Stage.Sides) == 1 && !w.hasInput(w.byName[feed.Sites[share]]) {
+			if share != order.NoReader && len(feed.Stage.Sides) == 1 && !w.hasInput(w.byName[feed.Sites[share]]) {
 				w.reach("a site had only slices")
 			}
 		}

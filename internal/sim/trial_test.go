@@ -52,6 +52,8 @@ type trial struct {
 	asking     bool // every rollup has minimums that are worth outlines
 	slight     bool // every row has few bytes
 	copies     bool // the tables have copies by key
+	// serials is set if real jobs make those copies. It numbers the rows, by their values.
+	serials map[uint64]uint32
 	// luck is the further time that jobs are given to end, if their routes are drawn at random.
 	luck time.Duration
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
@@ -111,8 +113,13 @@ func (w *trial) drawLimits(seed uint64) {
 func (w *trial) chaos() {
 	w.drawCluster()
 	w.drawStorm()
+	var dusk time.Duration
+	if w.serials != nil {
+		w.drawDay()
+		dusk = w.storm.until / 3
+	}
 	for i := range 1 + w.rng.IntN(3) {
-		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
+		w.after(dusk+w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
 	}
 	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
 	healed := w.now + w.luck

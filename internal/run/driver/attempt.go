@@ -245,6 +245,7 @@ func (a *attempt) decide() {
 		slog.Warn("a job's router made proposals that were refused", "job", a.record.ID, "count", len(decisions.Refused), "first", decisions.Refused[0])
 	}
 	if decisions.Plan != nil && a.record.IsSlice() {
+		a.profile("plan", a.stages)
 		t.work.Go(func() { a.tell(func(d *job.Driver) { d.Planned(a.stages) }) })
 	} else if decisions.Plan != nil {
 		query := a.query

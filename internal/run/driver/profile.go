@@ -20,10 +20,15 @@ func (a *attempt) profile(what string, value any) {
 
 func (a *attempt) profileMemo(memo order.Memo) {
 	for _, feed := range memo.Feeds {
+		reads := map[int][]piece.Owner{}
+		for _, read := range feed.Slices {
+			reads[read.Side] = append(reads[read.Side], read.Attempt)
+		}
 		a.profile("feed", struct {
-			Stage piece.ID
-			Sites []piece.Site
-		}{feed.Stage.ID, feed.Sites})
+			Stage  piece.ID
+			Sites  []piece.Site
+			Slices map[int][]piece.Owner // by side
+		}{feed.Stage.ID, feed.Sites, reads})
 	}
 	for _, layout := range memo.Layouts {
 		a.profile("layout", order.Layout{ID: layout.ID, Stage: layout.Stage, Overlaps: layout.Overlaps})

@@ -8,6 +8,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/decide/lead"
 	"braid/internal/decide/lead/explain"
+	"braid/internal/decide/slicing"
 	"braid/internal/kernel"
 	"braid/internal/ledger/tabledb"
 )
@@ -44,9 +45,12 @@ func profileTask(t lead.Task, result kernel.Result, products []lead.Product) {
 	for _, whole := range t.Wholes {
 		wholes += lead.Task{Inputs: whole.Parts}.Bytes()
 	}
-	label := t.Outputs[0]
+	label, sliced := t.Outputs[0], t.Stored != nil
+	if t.Op == lead.Map && t.Stage.Sides[t.Side].Scan != nil {
+		sliced = sliced || t.Stage.Sides[t.Side].Map == slicing.ReadSide(t.Stage, t.Side).Map
+	}
 	slog.Debug("profile task", "owner", t.Owner, "stage", t.Stage.ID, "op", t.Op.String(), "side", t.Side, "cpu_s", result.CPU.Seconds(),
-		"inputs", len(t.Inputs), "read", t.Bytes(), "first", first, "wholes", wholes,
+		"inputs", len(t.Inputs), "read", t.Bytes(), "first", first, "wholes", wholes, "rows_read", t.Rows, "sliced", sliced || t.Sliced != nil,
 		"kind", label.Kind, "of", label.Of, "batch", label.Batch, "group", label.Group, "cover", uint64(label.Cover), "rows", rows, "tight", result.Tight, "wrote", sizes)
 }
 

@@ -16,7 +16,7 @@ func placeOf(key piece.Key) uint32 { return binary.BigEndian.Uint32(key) }
 // A spread has the share of some bytes that lie before each slab, and then 1.
 type spread []float64
 
-func spreads(slabs [][]float64) (bySite []spread) {
+func spreads(slabs [][]float64) (bySite []spread, blend spread) {
 	var all []float64
 	for _, sizes := range slabs {
 		all = append(all, make([]float64, max(0, len(sizes)-len(all)))...)
@@ -24,11 +24,11 @@ func spreads(slabs [][]float64) (bySite []spread) {
 			all[i] += size
 		}
 	}
-	blend := newSpread(all, spread{0, 1})
+	blend = newSpread(all, spread{0, 1})
 	for _, sizes := range slabs {
 		bySite = append(bySite, newSpread(sizes, blend))
 	}
-	return bySite
+	return bySite, blend
 }
 
 func newSpread(sizes []float64, ifEmpty spread) spread {
@@ -51,6 +51,8 @@ func (s spread) before(place uint32) float64 {
 	slab, into := math.Modf(float64(place) / places * float64(len(s)-1))
 	return s[int(slab)] + into*(s[int(slab)+1]-s[int(slab)])
 }
+
+func (s spread) between(first, last uint32) float64 { return max(0, s.before(last)-s.before(first)) }
 
 // place is the inverse of before.
 func (s spread) place(share float64) uint32 {
@@ -134,3 +136,7 @@ func mix(values ...uint64) (h uint64) {
 func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 
 func idOf(id piece.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func markAt(place uint32, name uint64, side int, lot float64) piece.Mark {
+	return piece.Mark{Key: binary.BigEndian.AppendUint64(nil, uint64(place)<<32|name%places), Side: side, Lot: uint32(min(lot, places-1)), Rows: 1}
+}

@@ -31,8 +31,11 @@ type Profile struct {
 	// SplitRows is the size of a split, and Loads how many bring a table to a site. Zero is as in the benchmark.
 	SplitRows float64
 	Loads     int
+	Day       Day
 
 	byID map[piece.ID]*Stage
+	// stretches says where the keys lie in the files that were mapped from copies, by their contents' ids.
+	stretches map[uint64][]stretch
 }
 
 // An Amount is some rows, and their size.
@@ -55,10 +58,15 @@ type Stage struct {
 	Parts    Amount
 	// A packed part is Packs times the part, less Saves times its bases.
 	Packs, Saves float64
+	// Differs is its share of the part if both sites have the slices that the stage reads.
+	Differs float64
 	// Costs are by the name of the op, but for a map's.
 	Costs map[string]Cost
 
 	spread []spread // by site
+	blend  spread   // of all sites
+	// raw is the bytes of splits that the parts stand for, if the stage makes slices.
+	raw float64
 }
 
 // An Overlap is the share of a stage's keys that lie at exactly these sites.
@@ -69,12 +77,19 @@ type Overlap struct {
 
 // A Side is one input of a stage.
 type Side struct {
-	// Window is the share of a table that its filter leaves to be read.
+	// Window is the share of a table that its filter leaves to be read. For a table with dates, it counts days.
 	Window float64
 	// Flows is by site for a scan. Parts lie wherever they were placed, so a
 	// side that reads them has one flow for all sites.
 	Flows []Flow
 	Cost  Cost
+	// Series names the slices that it reads, or the output that it reads as a copy. Kept is its flow if those had all its rows.
+	Series   string
+	Kept     Flow
+	KeptCost Cost
+
+	// Of a table with dates, it reads the loads from the first of these until before the second.
+	loads [2]int
 
 	read []float64 // the bytes that each flow comes from
 	keys *keys
@@ -105,27 +120,39 @@ func Read(path string) (*Profile, error) {
 
 // Prepare must be called once on a profile that Read did not make.
 func (p *Profile) Prepare() error {
-	p.byID = map[piece.ID]*Stage{}
+	p.byID, p.stretches = map[piece.ID]*Stage{}, map[uint64][]stretch{}
+	for _, st := range p.Stages {
+		p.byID[st.Spec.ID] = st
+	}
 	for _, st := range p.Stages {
 		if len(st.Sides) != len(st.Spec.Sides) || len(st.Slabs) != len(p.Sites) {
 			return fmt.Errorf("the profile of %q lacks a side or a site; write it again with bench/model.py", st.Spec.Title)
 		}
-		p.byID[st.Spec.ID], st.Spec.Extremes = st, nil // outlines are not modelled, so pieces go whole
-		st.spread = spreads(st.Slabs)
+		st.Spec.Extremes = nil // outlines are not modelled, so pieces go whole
+		st.spread, st.blend = spreads(st.Slabs)
 		for s := range st.Sides {
-			side, spec := &st.Sides[s], st.Spec.Sides[s]
-			if spec.Scan == nil {
-				side.read = []float64{p.byID[spec.From].Parts.Bytes}
-			}
-			for site := 0; spec.Scan != nil && site < len(p.Sites); site++ {
-				all := p.Tables[spec.Scan.Table][site]
-				from, before := st.window(s, p.splits(all))
-				side.read = append(side.read, all.Bytes*float64(before-from)/max(1, p.splits(all)))
-			}
-			side.keys = newKeys(st, s)
+			st.Sides[s].read, st.Sides[s].keys = p.read(st, s), newKeys(st, s)
 		}
 	}
-	return nil
+	return p.prepareDay()
+}
+
+// read gives the bytes that each flow of a side comes from.
+func (p *Profile) read(st *Stage, side int) (read []float64) {
+	spec := st.Spec.Sides[side]
+	switch {
+	case spec.Scan == nil:
+		return []float64{p.byID[spec.From].Parts.Bytes}
+	case p.Day.Writers[spec.Scan.Table] != "":
+		return []float64{p.Output(p.Day.Writers[spec.Scan.Table]).Bytes}
+	case p.Day.Dates[spec.Scan.Table] > 0:
+		return p.readDated(st, side)
+	}
+	for _, all := range p.Tables[spec.Scan.Table] {
+		from, before := st.window(side, p.splits(all))
+		read = append(read, all.Bytes*float64(before-from)/max(1, p.splits(all)))
+	}
+	return read
 }
 
 // Plan stands for plan.Make.
@@ -161,11 +188,14 @@ func (p *Profile) Reads(job string) (tables []string) {
 
 // Splits makes up a site's splits of a table.
 func (p *Profile) Splits(table string, at piece.Site) []piece.Split {
-	all := p.Tables[table][slices.Index(p.Sites, at)]
+	return p.cut(p.Tables[table][slices.Index(p.Sites, at)], idOf(piece.Name(table, at)), 0)
+}
+
+func (p *Profile) cut(all Amount, name uint64, load int) []piece.Split {
 	n := p.splits(all)
-	list, name := make([]piece.Split, int(n)), idOf(piece.Name(table, at))
+	list := make([]piece.Split, int(n))
 	for i := range list {
-		list[i] = piece.Split{File: source(mix(name, uint64(i)), all.Bytes/n), Rows: int64(all.Rows / n)}
+		list[i] = piece.Split{File: content{id: mix(name, uint64(i)), first: uint32(load), apart: all.Bytes / n}.file(all.Bytes / n), Rows: int64(all.Rows / n)}
 	}
 	return list
 }

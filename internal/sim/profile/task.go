@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -13,9 +14,9 @@ import (
 type content struct {
 	id          uint64
 	sites       piece.Cover // whose rows it has
-	first, last uint32      // the places of its keys
+	first, last uint32      // the places of its keys; a split has its load's number in first
 	// apart is the bytes of its rows as each site's own pieces. For a split or a
-	// part it is the size, unrounded.
+	// part it is the size, unrounded, and for a slice's part that of the splits which it stands for.
 	apart float64
 }
 
@@ -27,8 +28,6 @@ func (c content) file(size float64) (f piece.File) {
 	f.Size = max(1, int64(size))
 	return f
 }
-
-func source(id uint64, size float64) piece.File { return content{id: id, apart: size}.file(size) }
 
 func contentOf(f piece.File) content {
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(f.Hash[8*i:]) }
@@ -49,7 +48,9 @@ func gathered(t *lead.Task) content {
 func (p *Profile) CPU(t *lead.Task) float64 {
 	st := p.byID[t.Stage.ID]
 	cost := st.Costs[t.Op.String()]
-	if t.Op == lead.Map {
+	if t.Op == lead.Map && t.Stored != nil {
+		cost = st.Sides[t.Side].KeptCost
+	} else if t.Op == lead.Map {
 		cost = st.Sides[t.Side].Cost
 	}
 	return cost.Task + cost.Byte*float64(t.Bytes())
@@ -61,24 +62,37 @@ func (p *Profile) Run(t *lead.Task, at piece.Site) []lead.Product {
 	product := lead.Product{Label: t.Outputs[0]}
 	switch t.Op {
 	case lead.Map:
+		if t.Stored != nil {
+			return []lead.Product{p.mappedCopy(st, t, site)}
+		}
 		return []lead.Product{st.mapped(t, site)}
 	case lead.Reduce:
-		id, share := mix(idOf(product.Label.Of), uint64(product.Label.Group)), 1.0
-		if all := st.pieceBytes(); all > 0 {
-			share = gathered(t).apart / all
-		}
-		product.File, product.Rows, product.Sum = source(id, share*st.Parts.Bytes), int64(share*st.Parts.Rows), piece.Fingerprint(id)
+		return []lead.Product{st.reduced(t)}
 	case lead.Pack:
 		product.Recipe, product.Slices = t.RecipeOf(0), t.Sliced.Set()
 		part := float64(t.Inputs[0].File.Size)
 		size := max(st.Packs*part-st.Saves*(float64(t.Bytes())-part), part/20)
+		if t.Sliced != nil {
+			size = st.Differs * part
+		}
 		product.File, product.Rows, product.Sum = content{id: mix(gathered(t).id)}.file(size), t.Product.Rows, t.Product.Sum
 	case lead.Unpack:
 		product.File, product.Rows, product.Sum = t.Product.Recipe[0], t.Product.Rows, t.Product.Sum
 	default:
-		return st.deal(t, site)
+		return st.deal(t, site, p.stretches)
 	}
 	return []lead.Product{product}
+}
+
+func (st *Stage) reduced(t *lead.Task) lead.Product {
+	label, all, share := t.Outputs[0], gathered(t), 1.0
+	if st.readsCopies() { // the size of its pieces depends on how much is copied
+		share = st.blend.between(all.first, all.last)
+	} else if size := st.pieceBytes(); size > 0 {
+		share = all.apart / size
+	}
+	part := content{id: mix(idOf(label.Of), uint64(label.Group)), first: all.first, last: all.last, apart: share * cmp.Or(st.raw, st.Parts.Bytes)}
+	return lead.Product{Label: label, File: part.file(share * st.Parts.Bytes), Rows: int64(share * st.Parts.Rows), Sum: piece.Fingerprint(part.id)}
 }
 
 func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
@@ -105,8 +119,14 @@ func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
 func usefulMarks(f Flow) float64 { return 2 * max(1536, f.Pieces.Bytes/(8<<20)) }
 
 // deal divides a task's rows at its bounds.
-func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
+func (st *Stage) deal(t *lead.Task, site int, stretches map[uint64][]stretch) []lead.Product {
 	all, spread := gathered(t), st.spread[site]
+	var kept []stretch
+	for i := 0; len(stretches) > 0 && i < len(t.Inputs); i++ {
+		for _, s := range stretches[contentOf(t.Inputs[i].File).id] {
+			kept, all.apart = append(kept, s), max(0, all.apart-s.bytes)
+		}
+	}
 	if t.Excerpt != nil {
 		if keys := t.Excerpt.Keys; len(keys.From) > 0 {
 			all.first = placeOf(keys.From)
@@ -129,8 +149,12 @@ func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 		if len(t.Bounds) > 0 {
 			share = max(0, spread.before(c.last)-spread.before(c.first)) / max(spread.before(all.last)-spread.before(all.first), 1e-12)
 		}
-		c.id, c.apart = mix(all.id, uint64(site), uint64(label.Kind), uint64(label.Group)), share*all.apart
-		products[i] = lead.Product{Label: label, File: c.file(share * size), Rows: 1}
+		own, copied := st.clip(kept, c.first, c.last)
+		c.id, c.apart = mix(all.id, uint64(site), uint64(label.Kind), uint64(label.Group)), share*all.apart+copied
+		if label.Kind != lead.Piece && copied > 0 {
+			stretches[c.id] = own
+		}
+		products[i] = lead.Product{Label: label, File: c.file(share*size + copied), Rows: 1}
 	}
 	return products
 }
@@ -138,7 +162,7 @@ func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 // repeats is how much more than its share of a site's keys is in some of its
 // batches, because each key is in several.
 func (st *Stage) repeats(c content, site int) float64 {
-	if len(st.Sides) != 1 || st.Spec.Sides[0].Scan == nil || c.sites != piece.Share(site) || c.apart == 0 {
+	if len(st.Sides) != 1 || st.Spec.Sides[0].Scan == nil || c.sites != piece.Share(site) || c.apart == 0 || len(st.Sides[0].Flows) == 1 || st.readsCopies() || st.raw > 0 {
 		return 1
 	}
 	f, spread := st.Sides[0].Flows[site], st.spread[site]
