@@ -38,6 +38,11 @@ def written(tasks: list[SimpleNamespace]) -> np.ndarray:
     return np.array([rows, sum(task.wrote[0] for task in tasks), tight, rows, tight])
 
 
+def scanned_rows(stage: model.Stage, side: int = 0) -> float:
+    """Of splits, and not of slices."""
+    return total([scan for (number, _), scan in stage.scans.items() if number == side], "kept_rows")
+
+
 def all_sites(stage: model.Stage, side: int) -> np.ndarray:
     return np.sum([stage.flows(site)[side] for site in range(len(SHARES))], axis=0)
 
@@ -60,7 +65,7 @@ class DayModel(model.Model):
                 sums = self.row_bytes.setdefault(stage.spec["Sides"][int(side)]["Scan"]["Table"], np.zeros(2))
                 sums += scan.bytes, scan.rows
         self.day_rows = {table: rows * run.scale for table, (rows, _) in freight_days.TABLES.items()}
-        self.day_bytes = sum(rows * self.bytes_of(table, 1) for table, rows in self.day_rows.items())
+        self.day_bytes = float(sum(self.bytes_of(table, rows) for table, rows in self.day_rows.items()))
         super().__init__(run, None, run.scale * (stored_bytes or self.day_bytes) / self.day_bytes)
         self.night = [name for name in run.owners if not record.SLICE.match(run.owners[name])]
         self.slices = {owner: stage for (owner, _), stage in run.stages.items() if record.SLICE.match(owner)}
@@ -80,7 +85,7 @@ class DayModel(model.Model):
         """A stage that others read whole keeps its size, since the planner would not broadcast a larger one."""
         specs = [other.spec for (owner, _), other in self.run.stages.items() if owner == self.run.owners.get(name) and other.spec]
         wholes = [id for spec in specs for reader in (spec, *(spec["Sides"] or [])) for id in reader["Wholes"] or []]
-        grows = lambda size: int(stage.spec["ID"] not in wholes and size > LEAST_GROWING * self.day_bytes)
+        grows = lambda size: int(bool(stage.spec["ID"] not in wholes and size > LEAST_GROWING * self.day_bytes))
         return grows(stage.piece_bytes()), grows(stage.part_bytes())
 
     def reading(self, name: str, stage: model.Stage, side: int) -> tuple[float, Json]:
@@ -93,8 +98,8 @@ class DayModel(model.Model):
     def add_series(self, attempts: list[str], family: str) -> str:
         """The largest of a series' slices shows what it makes of a row."""
         name = series_of(attempts[0])
-        stage = max((self.slices[attempt] for attempt in attempts), key=lambda stage: total(stage.ran("map"), "rows_read"))
-        scan, rows = stage.spec["Sides"][0]["Scan"], total(stage.ran("map"), "rows_read")
+        stage = max((self.slices[attempt] for attempt in attempts), key=scanned_rows)
+        scan, rows = stage.spec["Sides"][0]["Scan"], scanned_rows(stage)
         if name in self.series:
             return name
         family = scan["Columns"][0]["Name"] if stage.spec["Title"].startswith("copy ") else family
@@ -110,7 +115,7 @@ class DayModel(model.Model):
         """Sets the window of a side that scans a table which arrives by day, and its flows with and without slices."""
         table, attempts = stage.spec["Sides"][number]["Scan"]["Table"], stage.slices.get(str(number), [])
         tail, kept = ([task for task in stage.ran("map") if task.side == number and task.sliced == sliced] for sliced in (False, True))
-        tail_rows, kept_rows = total(tail, "rows_read"), sum(total(self.slices[attempt].ran("map"), "rows_read") for attempt in attempts)
+        tail_rows, kept_rows = scanned_rows(stage, number), sum(scanned_rows(self.slices[attempt]) for attempt in attempts)
         days = (tail_rows + kept_rows) / self.day_rows[table]
         side["Window"], side["Cost"] = round(days) if days > .8 else days, self.map_cost(tail, self.bytes_of(table, tail_rows))
         self.dates[table] = max(self.dates.get(table, 1), int(side["Window"]))
@@ -127,7 +132,8 @@ class DayModel(model.Model):
     def output_side(self, job: str, stage: model.Stage, spec: Json, number: int, side: Json, times: float) -> None:
         """Sets a side that scans a small table, the output of another job, or the table that its own job changes."""
         scan, maps = spec["Sides"][number]["Scan"], [task for task in stage.ran("map") if task.side == number]
-        table, rows, read = scan["Table"], total(maps, "rows_read"), total(maps, "read")
+        table, read = scan["Table"], total(maps, "read")
+        rows = read / self.bytes_of(table, 1)
         sizes = all_sites(stage, number) * times
         as_copy = total([task for task in maps if task.sliced], "read") > read / 2
         if table not in self.night:
@@ -141,7 +147,7 @@ class DayModel(model.Model):
             table = scan["Table"] = table + BEFORE
             self.static.setdefault(table, [model.amount(rows * self.times * share, read * self.times * share) for share in SHARES])
             side |= {"Flows": [flow(sizes * share) for share in SHARES], "Kept": flow(sizes), "KeptCost": side["Cost"]}
-            family = (spec.get("KeyColumns") or [[""]] * (number + 1))[number][0]
+            family = next(iter((spec.get("KeyColumns") or [[]] * (number + 1))[number] or []), "")
             if as_copy and family in self.slabs:
                 side["Series"], self.series[table] = table, {"Name": table, "Table": table, "Family": family}
 

@@ -79,7 +79,7 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 			}
 		}
 		jobs, p.Links = k.schedule(s, zero-w.now), w.meterLinks(zero-w.now)
-		isOpen := func(q *query) bool { return !q.State.Ended() }
+		isOpen := func(q *query) bool { return q.ID == "" || !q.State.Ended() }
 		if !w.runUntil(zero+longestNight, func() bool { return ctx.Err() != nil || !slices.ContainsFunc(jobs, isOpen) }) {
 			w.violate("jobs do not end: %s", w.stuck())
 		}

@@ -19,10 +19,7 @@ import (
 	"braid/internal/sim/profile"
 )
 
-// anyColumns are those of every slice, since no rows are read.
-var anyColumns = piece.Stored{"copied"}
-
-// playDay brings the tables' loads, and returns as the last has come. It gives the longest time until a load was copied.
+// playDay brings the tables' loads, and returns as the last has come. It gives the longest time until a load was copied, or else the next came.
 //
 // Real jobs copy so many loads before the last. The first of those chooses the homes, and the earlier ones are then put there.
 // Once all is copied, the next load comes without delay, since idle hours only take time to simulate.
@@ -35,15 +32,11 @@ func (k profiled) playDay(ctx context.Context, played int) (longest time.Duratio
 	day.tend(k.pace.tick, func() bool { return false })
 	for turn := played; turn > 0; turn-- {
 		k.arrive(func(left int) bool { return left == turn }, func(int) time.Duration { return k.now })
-		began, limit := k.now, k.now+gap
-		if turn == played {
-			limit = longestNight
-		}
-		k.runUntil(limit, func() bool { return ctx.Err() != nil || day.isCopied() })
+		began := k.now
+		k.runUntil(began+gap, func() bool { return ctx.Err() != nil || day.isCopied() })
 		slog.Info("simulated a load", "left", turn, "copied_in", k.now-began, "wan_gb", k.carried()/1e9)
-		if longest = max(longest, k.now-began); turn == played {
-			k.putInPlace(earlier)
-		}
+		longest = max(longest, k.now-began)
+		k.putInPlace(earlier)
 	}
 	k.arrive(func(left int) bool { return left == 0 }, func(int) time.Duration { return k.now })
 	return longest
@@ -82,7 +75,7 @@ func (k profiled) beginSeries() (day *tender, earlier []placed) {
 		if families[described.Family] == nil {
 			families[described.Family] = new(piece.Homes)
 		}
-		s := &series{name: described.Name, table: k.tables[described.Table], stored: anyColumns, days: described.Days, homes: families[described.Family]}
+		s := &series{name: described.Name, table: k.tables[described.Table], days: described.Days, homes: families[described.Family]}
 		byVersion := map[int64]int{}
 		for _, u := range s.table.units() {
 			if _, known := byVersion[u.Since]; !known {
@@ -97,6 +90,7 @@ func (k profiled) beginSeries() (day *tender, earlier []placed) {
 	return day, earlier
 }
 
+// putInPlace sees to the slices of the families that have one by now.
 func (k profiled) putInPlace(earlier []placed) {
 	made := slices.Clone(k.slices)
 	for i, one := range earlier {
@@ -104,8 +98,8 @@ func (k profiled) putInPlace(earlier []placed) {
 		if like < 0 {
 			like = slices.IndexFunc(made, func(s *slice) bool { return s.series.homes == one.series.homes })
 		}
-		if like >= 0 && !one.dropped {
-			one.Attempt, one.Stored = piece.Owner(fmt.Sprint("earlier", i)), anyColumns
+		if like >= 0 && !one.dropped && one.Parts == nil {
+			one.Attempt = piece.Owner(fmt.Sprint("earlier", i))
 			one.Parts, k.slices = k.Like(made[like].Parts, one.of, one.Attempt, float64(one.bytes)), append(k.slices, one.slice)
 			one.hold(k.world)
 		}
@@ -123,7 +117,7 @@ func (k profiled) keepOutput(q *query) {
 		}
 		t := &table{name: name, version: 1}
 		own := &slice{table: name, series: &series{name: name}}
-		own.Attempt, own.Parts, own.Stored, own.Units = q.Attempt, q.manifest.Parts, anyColumns, []piece.Unit{{Load: q.Attempt}}
+		own.Attempt, own.Parts, own.Units = q.Attempt, q.manifest.Parts, []piece.Unit{{Load: q.Attempt}}
 		for _, part := range q.manifest.Parts {
 			if nodes := k.byName[part.Sites[0]].nodes; part.Rows > 0 {
 				t.add(nodes, k.rng.IntN(len(nodes)), part.File, part.Rows).load = q.Attempt
@@ -147,13 +141,13 @@ func (k profiled) offers(stage *piece.Stage, pins []tabledb.Pin) []job.Offer {
 				sizes[s.unit()] += s.Size
 			}
 		}
-		offer := job.NewOffer(slicing.Recipe{})
+		offer, stored := job.NewOffer(slicing.Recipe{}), slices.Repeat(piece.Stored{"copied"}, len(spec.Scan.Columns))
 		for unit, size := range sizes {
 			offer.Pin(unit, size, piece.FilterMatch{})
 		}
 		for _, s := range k.slices {
 			if s.series.name == name && !s.dropped && slicing.Covered([]piece.Slice{s.Slice}, sizes) > 0 {
-				offer.Slices = append(offer.Slices, s.Published)
+				offer.Slices = append(offer.Slices, job.Published{Slice: s.Slice, Parts: s.Parts, Stored: stored})
 			}
 		}
 		offers[side] = offer

@@ -22,12 +22,15 @@ func profileScan(attempt piece.Owner, stage *piece.Stage, side int, all []tabled
 	if !profiling() {
 		return
 	}
-	var splits, rows, size int64
+	var splits, rows, size, keptRows int64
+	for _, split := range kept {
+		keptRows += split.Rows
+	}
 	for _, load := range all {
 		sum := load.Sum()
 		splits, rows, size = splits+int64(sum.Splits), rows+sum.Rows, size+sum.Bytes
 	}
-	slog.Debug("profile scan", "owner", attempt, "stage", stage.ID, "side", side, "splits", splits, "kept", len(kept), "rows", rows, "bytes", size)
+	slog.Debug("profile scan", "owner", attempt, "stage", stage.ID, "side", side, "splits", splits, "kept", len(kept), "kept_rows", keptRows, "rows", rows, "bytes", size)
 }
 
 func profileTask(t lead.Task, result kernel.Result, products []lead.Product) {
@@ -50,7 +53,7 @@ func profileTask(t lead.Task, result kernel.Result, products []lead.Product) {
 		sliced = sliced || t.Stage.Sides[t.Side].Map == slicing.ReadSide(t.Stage, t.Side).Map
 	}
 	slog.Debug("profile task", "owner", t.Owner, "stage", t.Stage.ID, "op", t.Op.String(), "side", t.Side, "cpu_s", result.CPU.Seconds(),
-		"inputs", len(t.Inputs), "read", t.Bytes(), "first", first, "wholes", wholes, "rows_read", t.Rows, "sliced", sliced || t.Sliced != nil,
+		"inputs", len(t.Inputs), "read", t.Bytes(), "first", first, "wholes", wholes, "sliced", sliced || t.Sliced != nil,
 		"kind", label.Kind, "of", label.Of, "batch", label.Batch, "group", label.Group, "cover", uint64(label.Cover), "rows", rows, "tight", result.Tight, "wrote", sizes)
 }
 
