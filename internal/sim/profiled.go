@@ -49,7 +49,7 @@ func (k profiled) plan(q *query, observed map[piece.ID]piece.Observed) []piece.S
 }
 
 func (k profiled) prune(stage *piece.Stage, side int, at *site, all []piece.Split) []piece.Split {
-	if table := stage.Sides[side].Scan.Table; k.Day.Dates[table] > 0 || k.Day.Writers[table] != "" {
+	if table := stage.Sides[side].Scan.Table; k.Day.Dates[table] > 0 || k.Day.Writers[table] != "" || k.SeriesOf(stage.ID, side) != "" {
 		return slices.DeleteFunc(all, func(s piece.Split) bool { return !k.Scans(stage.ID, side, s.File) })
 	}
 	from, before := k.Window(stage.ID, side, at.name)

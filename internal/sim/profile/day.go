@@ -84,7 +84,7 @@ func (p *Profile) prepareDay() error {
 	return nil
 }
 
-// Scans reports whether a side reads a split of a table that has dates, or of an output.
+// Scans reports whether a side reads a split. It reads all those of a table without dates.
 func (p *Profile) Scans(stage piece.ID, side int, split piece.File) bool {
 	loads, number := p.byID[stage].Sides[side].loads, int(contentOf(split).first)
 	return loads[1] == 0 || loads[0] <= number && number < loads[1]
