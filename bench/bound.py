@@ -69,12 +69,6 @@ def homes_of(shares: np.ndarray) -> np.ndarray:
     return np.where(shares.max(axis=0) > 2 * np.median(shares, axis=0), shares.argmax(axis=0), -1)
 
 
-def capped(scenario: dict, mbps: float) -> dict:
-    """The scenario with no link faster than its gateways."""
-    cap = lambda each: each | {"mbps": min(each["mbps"], mbps)} if "mbps" in each else each
-    return scenario | {key: list(map(cap, scenario.get(key) or [])) for key in ("links", "events")}
-
-
 def parquet_mb(setup: str, queries: Sequence[str]) -> np.ndarray:
     """The size of each query's sorted rows, without that of an empty file. `setup` runs first."""
     with tempfile.TemporaryDirectory() as scratch:

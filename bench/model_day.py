@@ -179,7 +179,7 @@ class DayModel(model.Model):
                   for table, rows in self.day_rows.items() if table in self.dates}
         day = {"Dates": self.dates, "Loads": loads, "Seconds": hour_s * 24 / loads, "Series": list(self.series.values()), "Writers": self.writers}
         return {"Sites": model.SITES, "Tables": tables | self.static, "Stages": list(self.stages.values()), "Jobs": self.jobs, "Day": day,
-                "SplitRows": max(make.ROWS_PER_FILE, min(self.times * sum(self.day_rows.values()) / 8000, reference.SPLIT_ROWS))}
+                "SplitRows": reference.SPLIT_ROWS}
 
 
 def shuffles(profile: Json) -> list[bound.Shuffle]:
@@ -208,20 +208,22 @@ def main() -> None:
     parser.add_argument("dir", type=Path)
     parser.add_argument("--run", default=reference.recorded("warehouse.xz"), help="by default one that is kept in recorded/")
     parser.add_argument("--seed", type=int, help="enlarge it to the reference night: 60 TB a day on 1,000 nodes, with this seed's links and faults")
-    parser.add_argument("--shrink", type=float, default=1, help="divides the reference night's data")
+    parser.add_argument("--shrink", type=float, default=1, help="divides its data, nodes and links alike, so that it takes about as long and is quicker to play")
     parser.add_argument("--loads", type=int, default=24, help="how many bring each table's day")
-    parser.add_argument("--gateway-mbps", type=float, default=1100, help="the most that a link carries in the bound, as for `braid lab predict`")
+    parser.add_argument("--gateway-mbps", type=float, default=1100, help="the most that one of its links carries")
+    parser.add_argument("--recurring", action="store_true", help="leave out the night's new jobs, but not its edited ones")
     args = parser.parse_args()
     recording = record.read(Path(args.run))
     day = DayModel(model.Run(f"{args.run}@{recording['scale']}"), args.seed and STORED_BYTES / args.shrink)
+    day.night = [name for name in day.night if not (args.recurring and name.startswith("new_"))]
     profile = day.profile(args.loads, 3600 if args.seed else recording["hour_s"])
-    scenario = reference.cluster(args.seed) if args.seed else recording["scenario"]
+    scenario = reference.cluster(args.seed, args.shrink, args.gateway_mbps) if args.seed else recording["scenario"]
     (args.dir / "jobs").mkdir(parents=True, exist_ok=True)
     for name in day.night:
         (args.dir / "jobs" / f"{name}.sql").write_text("-- The simulator has this job's plan in profile.json.\n")
     (args.dir / "scenario.yaml").write_text(yaml.safe_dump(scenario | {"jobs": [{"name": name} for name in day.night]}, default_flow_style=None))
     model.save_profile(args.dir, profile)
-    print(f"jobs={len(day.night)} times={day.times:.0f} bound_s={bound.seconds(bound.capped(scenario, args.gateway_mbps), shuffles(profile)):.1f}")
+    print(f"jobs={len(day.night)} times={day.times:.0f} bound_s={bound.seconds(scenario, shuffles(profile)):.1f}")
 
 
 if __name__ == "__main__":

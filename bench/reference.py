@@ -38,12 +38,19 @@ def scenario(root: Path, name: str, seed: int) -> dict:
     return spec
 
 
-def cluster(seed: int) -> dict:
-    """The reference night's nodes, links and events, without its jobs."""
+def cluster(seed: int, shrink: float, gateway_mbps: float) -> dict:
+    """The reference night's nodes, links and events, without its jobs. `shrink` divides the nodes and the links' rates, and keeps the times."""
     with tempfile.TemporaryDirectory() as scratch:
         spec = scenario(Path(scratch), "night", seed)
     night(spec, argparse.Namespace(shrink=1, at_once=True))
-    return {key: spec[key] for key in ("sites", "links", "events")}
+    for each in spec["links"] + spec["events"]:
+        if "mbps" in each:
+            each["mbps"] = min(each["mbps"], gateway_mbps) / shrink
+    for site in spec["sites"]:
+        site["nodes"] = round(site["nodes"] / shrink)
+    names = {*(site["name"] for site in spec["sites"]), *(f"{site['name']}/{n}" for site in spec["sites"] for n in range(site["nodes"]))}
+    events = [event for event in spec["events"] if "link" in event or names & set(event.values())]
+    return {"sites": spec["sites"], "links": spec["links"], "events": events}
 
 
 def night(spec, args):
