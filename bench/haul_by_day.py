@@ -8,12 +8,10 @@ import argparse
 import itertools
 import re
 import resource
-import sys
 import tempfile
 from dataclasses import fields
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
 import bound
 import ideal
 import numpy as np
@@ -77,11 +75,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--form", choices=FORMS, default="full")
     args = parser.parse_args()
-    chosen = FORMS[args.form] | {"seed": args.seed, "new": .15, "earlier": 2, "speed": 1}
+    chosen: dict = FORMS[args.form] | {"seed": args.seed, "new": .15, "earlier": 2, "speed": 1}
     with tempfile.TemporaryDirectory() as scratch:
         plan = Plan(Path(scratch, "in"), Options(**{field.name: chosen[field.name] for field in fields(Options)}))
         plan.fill()
-        day, last = sum(side_by_side(lambda table: hauled_mb(plan, table), RAW, CORES))
+        day, last = np.sum(side_by_side(lambda table: hauled_mb(plan, table), RAW, CORES), axis=0)
         cpu_s = cpu_seconds(plan)
     scenario = plan.scenario(plan.rate) | {"events": [{"at": f"{at}s", **event} for at, event in plan.swings(0)]}
     slots = {name: count for name, count, _ in SITES}
