@@ -30,6 +30,29 @@ def recorded(run):
     return str(Path(__file__).parent / "recorded" / run)
 
 
+def scenario(root: Path, name: str, seed: int) -> dict:
+    model.write_scenario(root, name, seed, 1, SPEED)
+    spec = yaml.safe_load((root / "scenario.yaml").read_text())
+    for site, nodes in zip(spec["sites"], NODES):
+        site.update(nodes=nodes, cores=CORES)
+    return spec
+
+
+def cluster(seed: int, shrink: float, gateway_mbps: float) -> dict:
+    """The reference night's nodes, links and events, without its jobs. `shrink` divides the nodes and the links' rates, and keeps the times."""
+    with tempfile.TemporaryDirectory() as scratch:
+        spec = scenario(Path(scratch), "night", seed)
+    night(spec, argparse.Namespace(shrink=1, at_once=True))
+    for each in spec["links"] + spec["events"]:
+        if "mbps" in each:
+            each["mbps"] = min(each["mbps"], gateway_mbps) / shrink
+    for site in spec["sites"]:
+        site["nodes"] = round(site["nodes"] / shrink)
+    names = {*(site["name"] for site in spec["sites"]), *(f"{site['name']}/{n}" for site in spec["sites"] for n in range(site["nodes"]))}
+    events = [event for event in spec["events"] if "link" in event or names & set(event.values())]
+    return {"sites": spec["sites"], "links": spec["links"], "events": events}
+
+
 def night(spec, args):
     """All its times grow with the data, and Hamburg is dark for 30 minutes from hour 1. Returns its scale."""
     for timed in spec["jobs"] + spec["events"]:
@@ -82,10 +105,7 @@ if __name__ == "__main__":
     replanned = args.what == "night" and not args.run
     args.run = args.run or [recorded(run) for run in RECORDED[args.what]]
     name, enlarge = {"night": ("night", night), "exchange": ("drift", exchange)}[args.what]
-    model.write_scenario(args.dir, name, args.seed, 1, SPEED)
-    spec = yaml.safe_load((args.dir / "scenario.yaml").read_text())
-    for site, nodes in zip(spec["sites"], NODES):
-        site.update(nodes=nodes, cores=CORES)
+    spec = scenario(args.dir, name, args.seed)
     scale = enlarge(spec, args)
     (args.dir / "scenario.yaml").write_text(yaml.safe_dump(spec, default_flow_style=None, sort_keys=False))
     split_rows = max(make.ROWS_PER_FILE, SPLIT_ROWS / args.shrink) if args.what == "night" else 0

@@ -49,7 +49,7 @@ func (l *link) setRate(rate float64) {
 	if rate == 0 {
 		l.cut = 1
 	} else {
-		l.cut, l.rate = 0, rate
+		l.cut, l.rate = 0, min(rate, cmp.Or(l.hardware.Gateway*goodput, rate))
 	}
 }
 
@@ -107,7 +107,7 @@ func (l *link) watch() {
 func (l *link) show() {
 	seen := l.seen
 	for _, n := range l.from.nodes {
-		if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] {
+		if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] > 0 {
 			p.after(0, func() { p.measured(l.to.name, seen) })
 		}
 	}

@@ -128,7 +128,6 @@ func (a *attempt) prepare(recall bool) {
 		a.inquiry, a.attached = inquiry, attachedTables(tables)
 		a.setWaiting(wait{})
 	})
-	a.awaitBacklog()
 	defer gate.turnToPlan()()
 	tables, ok = persist(a, "find its input", func(ctx context.Context) ([]tabledb.Table, error) { return gate.located(ctx, tables) })
 	if !ok {
@@ -240,6 +239,7 @@ func (a *attempt) decide() {
 		slog.Warn("a job's router made proposals that were refused", "job", a.record.ID, "count", len(decisions.Refused), "first", decisions.Refused[0])
 	}
 	if decisions.Plan != nil && a.record.IsSlice() {
+		a.profile("plan", a.stages)
 		t.work.Go(func() { a.tell(func(d *job.Driver) { d.Planned(a.stages) }) })
 	} else if decisions.Plan != nil {
 		query := a.query
