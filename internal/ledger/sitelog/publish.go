@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -68,6 +69,11 @@ func (s Standing) HasNews() bool {
 
 // Flush returns once the ledger has all that the log had of a table at the call.
 func (p *Publisher) Flush(ctx context.Context, table string) error {
+	return p.FlushUpTo(ctx, table, math.MaxInt64)
+}
+
+// FlushUpTo leaves the loads after a position for a later batch, unless there is news.
+func (p *Publisher) FlushUpTo(ctx context.Context, table string, last piece.Position) error {
 	turn, _ := p.turns.LoadOrStore(table, core.NewLatch())
 	if err := turn.(core.Latch).Lock(ctx); err != nil {
 		return fmt.Errorf("%w: %w", core.ErrUnavailable, err)
@@ -80,7 +86,7 @@ func (p *Publisher) Flush(ctx context.Context, table string) error {
 			return err
 		}
 		if goal == 0 {
-			goal = s.Tail.Changed
+			goal = min(last, s.Tail.Changed)
 		}
 		if !s.IsInStep() {
 			if err := p.Follow(ctx, s); err != nil {
@@ -89,10 +95,13 @@ func (p *Publisher) Flush(ctx context.Context, table string) error {
 			continue
 		}
 		s.Grant.Published = max(s.Grant.Published, published) // the nearest member may not have the last write yet
-		if len(s.Unpublished()) == 0 && !s.HasNews() {
-			return nil
+		loads := s.Unpublished()
+		if !s.HasNews() {
+			if loads = loads[:max(0, len(loads)-len(s.Tail.After(last)))]; len(loads) == 0 {
+				return nil
+			}
 		}
-		g, err := p.publish(ctx, s)
+		g, err := p.publish(ctx, s, loads)
 		if err != nil && !errors.Is(err, core.ErrChanged) {
 			return err
 		} else if published = g.Published; err == nil && published >= goal && g.State != tabledb.GrantAsked {
@@ -101,21 +110,21 @@ func (p *Publisher) Flush(ctx context.Context, table string) error {
 	}
 }
 
-// publish makes one write, which may leave some loads for the next.
-func (p *Publisher) publish(ctx context.Context, s Standing) (tabledb.Grant, error) {
+// publish makes one write of the first unpublished loads, which may leave some of those for the next.
+func (p *Publisher) publish(ctx context.Context, s Standing, loads []tabledb.Load) (tabledb.Grant, error) {
 	if s.Table.Name == "" && p.CheckRoom != nil {
 		if err := p.CheckRoom(ctx); err != nil {
 			return s.Grant, err
 		}
 	}
-	next := tabledb.Publication{Tail: s.Tail, Loads: s.Unpublished(), UpTo: s.Tail.Changed, LedgerEra: s.ledgerEra}
-	if n := len(next.Loads); n > 1 {
+	next := tabledb.Publication{Tail: s.Tail, Loads: loads, UpTo: s.Tail.Changed, LedgerEra: s.ledgerEra}
+	if all := s.Unpublished(); len(loads) > 0 && len(all) > 1 {
 		batches, err := p.log.Batches().List(ctx, s.Tail.ID)
 		if err != nil {
 			return s.Grant, err
 		}
 		mixed, upTo := tabledb.WithBatches(next.Loads, batches, loadsAtOnce)
-		if upTo < next.Loads[n-1].Positions.Last {
+		if upTo < all[len(all)-1].Positions.Last {
 			next.UpTo = upTo
 		}
 		next.Loads = mixed

@@ -31,11 +31,6 @@ type batcher struct {
 	waiting, idle spell[piece.Position]
 }
 
-// isDone reports whether loads that have waited so long should be published, merged or not.
-func (b *batcher) isDone(s sitelog.Standing, waited time.Duration) bool {
-	return len(s.Unpublished()) > 0 && (piece.Position(b.done.Load()) >= s.Unpublished()[0].Positions.First || waited > sitelog.PublishedWithin+mergeLimit)
-}
-
 // see begins to merge the loads that have waited long enough, unless it is still merging earlier ones.
 func (b *batcher) see(s sitelog.Standing) {
 	var first, last piece.Position

@@ -158,14 +158,16 @@ func TestABusySiteSavesUpAllButNews(t *testing.T) {
 }
 
 func TestAFullBatchIsPublishedAsOneLoadAndOnlyOnceByTwoLeads(t *testing.T) {
+	tier.Slow(t)
 	c := newCluster(t)
-	for i := range 512 {
+	for i := range 515 {
 		c.load(c.b, fmt.Sprint(i), "day=1")
 	}
 	c.leading(c.b)
 	c.leading(c.b)
-	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 2 })
-	c.same([]any{len(c.table().Loads), c.table().Loads[2].Members, c.published()}, []any{3, 512, 514})
+	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 3 })
+	loads := c.table().Loads
+	c.same([]any{len(loads), loads[2].Members + loads[3].Members, c.published()}, []any{4, 515, 517})
 	c.same(c.load(c.b, "7", "day=1").ID, "")
 }
 

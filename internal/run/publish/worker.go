@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,7 +19,8 @@ const (
 	// busyRest lets one look serve many writes of a busy log.
 	busyRest = 50 * time.Millisecond
 	// roundLimit is several tries at a write over the slowest link.
-	roundLimit = 30 * time.Second
+	roundLimit    = 30 * time.Second
+	mostDoublings = 3
 	// trimEvery spaces out the writes that every commit under way loses to.
 	trimEvery = 10 * time.Second
 )
@@ -32,6 +34,9 @@ type worker struct {
 	// These say since when it has seen this unpublished load first in the tail, this pause and this claim.
 	waiting, claimed spell[piece.Position]
 	paused           spell[int64]
+	// Each time that it has lately reopened the gate doubles its patience, or a large write over a slow link might never be in time.
+	reopened  time.Time
+	doublings int
 	// marks has the grant as it was first seen with each position, the oldest first.
 	marks   []mark
 	trimmed time.Time
@@ -69,34 +74,60 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	w.name, w.isBusy = s.Tail.Name, s.IsBusy(w.Ledger.Latest())
-	var first, claim piece.Position
-	var pause int64
+	w.batcher.see(s) // first, since a dark site goes on merging
+	if err := cmp.Or(w.publish(ctx, s), w.reopen(ctx, s)); err != nil {
+		return 0, err
+	} else if len(s.Tail.Loads)+len(s.Tail.Events) == 0 && !s.Tail.Gate.IsShut() {
+		w.marks = nil
+		return 0, nil
+	}
+	if w.compared, err = w.Ledger.Log.FindTwins(ctx, s.Tail, s.Table, w.compared); err != nil {
+		return 0, err
+	}
+	return lookEvery, w.trim(ctx, s)
+}
+
+func (w *worker) publish(ctx context.Context, s sitelog.Standing) error {
+	var first piece.Position
 	if loads := s.Unpublished(); len(loads) > 0 {
 		first = loads[0].Positions.First
 	}
+	p, merged := w.Ledger.Log.Publishing, piece.Position(w.batcher.done.Load())
+	switch waited := w.waiting.see(first); {
+	case !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || waited > sitelog.PublishedWithin+mergeLimit:
+		return p.Flush(ctx, w.table)
+	case first != 0 && first <= merged:
+		return p.FlushUpTo(ctx, w.table, merged)
+	}
+	return nil
+}
+
+// reopen ends a claim or a pause whose node seems to have died.
+func (w *worker) reopen(ctx context.Context, s sitelog.Standing) error {
+	var claim piece.Position
+	var pause int64
 	if s.Tail.Gate.Load != "" {
 		claim = s.Tail.Gate.Claim
 	}
 	if s.Grant.State == tabledb.GrantPaused {
 		pause = s.Grant.Written
 	}
-	switch waited, claimed, paused := w.waiting.see(first), w.claimed.see(claim), w.paused.see(pause); {
-	case claimed > sitelog.LongestClaim:
-		return lookEvery, p.Settle(ctx, s.Tail)
-	case !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || w.batcher.isDone(s, waited):
-		w.batcher.see(s) // a dark site goes on merging
-		return lookEvery, p.Flush(ctx, w.table)
-	case paused > tabledb.LongestPause:
-		return lookEvery, p.Resume(ctx, s)
-	case len(s.Tail.Loads)+len(s.Tail.Events) == 0 && !s.Tail.Gate.IsShut():
-		w.marks = nil
-		return 0, nil
+	if time.Since(w.reopened) > 2*tabledb.LongestPause<<w.doublings {
+		w.doublings = 0
 	}
-	w.batcher.see(s)
-	if w.compared, err = w.Ledger.Log.FindTwins(ctx, s.Tail, s.Table, w.compared); err != nil {
-		return 0, err
+	var err error
+	switch claimed, paused := w.claimed.see(claim), w.paused.see(pause); {
+	case claimed > sitelog.LongestClaim<<w.doublings:
+		err = w.Ledger.Log.Publishing.Settle(ctx, s.Tail)
+	case paused > tabledb.LongestPause<<w.doublings:
+		err = w.Ledger.Log.Publishing.Resume(ctx, s)
+	default:
+		return nil
 	}
-	return lookEvery, w.trim(ctx, s)
+	if err == nil {
+		w.reopened, w.doublings = time.Now(), min(w.doublings+1, mostDoublings)
+	}
+	return err
 }
 
 // trim deletes from the log what has been published for a while, unless a job reads it there.
