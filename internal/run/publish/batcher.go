@@ -67,8 +67,12 @@ func (b *batcher) merge(table string, loads []tabledb.Load) error {
 		return err
 	}
 	for _, alike := range tabledb.Alike(h, loads) {
-		if len(alike) > 1 {
-			err = errors.Join(err, book.Log.Batches().Make(ctx, b.term.Splice, h, alike))
+		if len(alike) < 2 {
+			continue
+		} else if failed := book.Log.Batches().Make(ctx, b.term.Splice, h, alike); failed != nil {
+			err = errors.Join(err, failed)
+		} else {
+			slog.Info("merged small loads into a batch", "table", h.Name, "loads", len(alike))
 		}
 	}
 	return err
