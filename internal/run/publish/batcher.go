@@ -31,11 +31,6 @@ type batcher struct {
 	waiting, idle spell[piece.Position]
 }
 
-// isDone reports whether loads that have waited so long should be published, merged or not.
-func (b *batcher) isDone(s sitelog.Standing, waited time.Duration) bool {
-	return len(s.Unpublished()) > 0 && (piece.Position(b.done.Load()) >= s.Unpublished()[0].Positions.First || waited > sitelog.PublishedWithin+mergeLimit)
-}
-
 // see begins to merge the loads that have waited long enough, unless it is still merging earlier ones.
 func (b *batcher) see(s sitelog.Standing) {
 	var first, last piece.Position
@@ -72,8 +67,12 @@ func (b *batcher) merge(table string, loads []tabledb.Load) error {
 		return err
 	}
 	for _, alike := range tabledb.Alike(h, loads) {
-		if len(alike) > 1 {
-			err = errors.Join(err, book.Log.Batches().Make(ctx, b.term.Splice, h, alike))
+		if len(alike) < 2 {
+			continue
+		} else if failed := book.Log.Batches().Make(ctx, b.term.Splice, h, alike); failed != nil {
+			err = errors.Join(err, failed)
+		} else {
+			slog.Info("merged small loads into a batch", "table", h.Name, "loads", len(alike))
 		}
 	}
 	return err
