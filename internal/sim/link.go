@@ -167,10 +167,18 @@ func (l *link) serve() {
 // compare is negative if a's parcel goes before b's.
 func (l *link) compare(a, b *run) int {
 	if a.Rank.Priority == b.Rank.Priority && a.Rank.User == b.Rank.User { // spares a long queue two look-ups for each parcel
-		return cmp.Or(a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
+		return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
 	}
 	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(l.users.Position(a.Rank.User), l.users.Position(b.Rank.User)),
 		a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
+}
+
+// urgency is 1 for a verdict, which goes before its user's other parcels, as in package site.
+func (r *run) urgency() int {
+	if r.Product.Label.Kind == lead.Verdict {
+		return 1
+	}
+	return 0
 }
 
 // setPace times the rest of the parcel that is being sent.

@@ -128,7 +128,6 @@ func (p *Profile) Prepare() error {
 		if len(st.Sides) != len(st.Spec.Sides) || len(st.Slabs) != len(p.Sites) {
 			return fmt.Errorf("the profile of %q lacks a side or a site; write it again with bench/model.py", st.Spec.Title)
 		}
-		st.Spec.Extremes = nil // outlines are not modelled, so pieces go whole
 		st.spread, st.blend = spreads(st.Slabs)
 		for s := range st.Sides {
 			st.Sides[s].read, st.Sides[s].keys = p.read(st, s), newKeys(st, s)

@@ -71,13 +71,15 @@ func (p *Profile) Run(t *lead.Task, at piece.Site) []lead.Product {
 	case lead.Pack:
 		product.Recipe, product.Slices = t.RecipeOf(0), t.Sliced.Set()
 		part := float64(t.Inputs[0].File.Size)
-		size := max(st.Packs*part-st.Saves*(float64(t.Bytes())-part), part/20)
+		size := max(st.Packs*part-st.Saves*st.unpruned(t.Inputs[1:]), part/20)
 		if t.Sliced != nil {
 			size = st.Differs * part
 		}
 		product.File, product.Rows, product.Sum = content{id: mix(gathered(t).id)}.file(size), t.Product.Rows, t.Product.Sum
 	case lead.Unpack:
 		product.File, product.Rows, product.Sum = t.Product.Recipe[0], t.Product.Rows, t.Product.Sum
+	case lead.MakeOutline, lead.Judge, lead.Deliver, lead.Rebuild:
+		return st.ask(t)
 	default:
 		return st.deal(t, site, p.stretches)
 	}
