@@ -30,6 +30,8 @@ const weighEvery = 100 * time.Millisecond
 type Switch struct {
 	paused  atomic.Bool
 	flipped chan struct{}
+	// Queued is how long the task waited for its first slot. It may be read once the task has ended.
+	Queued time.Duration
 }
 
 // NewSwitch returns a switch that lets its task run.
@@ -93,9 +95,11 @@ type tenants struct {
 
 // withSlot lends a child to use, which holds a slot whenever the switch does not pause it.
 func (p *Pool) withSlot(ctx context.Context, s *Switch, background bool, use func(context.Context, *child) error) error {
+	began := time.Now()
 	if err := s.awaitSlot(ctx, p.slots); err != nil {
 		return err
 	}
+	s.Queued = time.Since(began)
 	c, err := p.take(background)
 	if err != nil {
 		<-p.slots

@@ -78,7 +78,7 @@ func (h hogged) began(r *run) {
 	h.trial.began(r)
 	running := 0
 	for _, other := range r.shift.runs {
-		if other.Op.Computes() && !other.Aside && !other.suspended {
+		if other.Op.Computes() && !other.Aside && !other.suspended && !other.queued {
 			running++
 		}
 	}

@@ -127,6 +127,8 @@ type shift struct {
 	since   time.Duration
 	runs    map[uint64]*run
 	carries map[piece.Site]int // how many carriers each of its links has
+	// These are the tasks that hold a slot, and those that wait for one.
+	slotted, queue []*run
 }
 
 func (n *node) start() {

@@ -19,6 +19,7 @@ type run struct {
 	*shift
 	lead.Task
 	over    bool
+	queued  bool                // for a slot
 	fetched map[piece.Hash]bool // inputs that the node has for this task alone
 	// overhead is the processor seconds that fetching and checking them takes.
 	overhead float64
@@ -33,7 +34,36 @@ type run struct {
 func (s *shift) begin(task lead.Task) {
 	r := &run{shift: s, Task: task, fetched: map[piece.Hash]bool{}}
 	s.runs[task.ID] = r
-	if s.trace != nil {
+	if r.queued = true; task.Op.Computes() && !task.Aside {
+		s.queue = append(s.queue, r)
+		s.fillSlots()
+	} else {
+		r.start()
+	}
+}
+
+// fillSlots starts the tasks that have waited longest, as a node's pool does.
+func (s *shift) fillSlots() {
+	s.queue = slices.DeleteFunc(s.queue, func(r *run) bool { return r.over })
+	s.slotted = slices.DeleteFunc(s.slotted, func(r *run) bool { return r.over || r.suspended })
+	for len(s.slotted) < s.slots && s.process.shift == s {
+		at := slices.IndexFunc(s.queue, func(r *run) bool { return !r.suspended })
+		if at < 0 {
+			return
+		}
+		r := s.queue[at]
+		s.queue, s.slotted = slices.Delete(s.queue, at, at+1), append(s.slotted, r)
+		if r.queued = false; r.next == nil {
+			r.start()
+		} else {
+			r.wakeAfter(r.due)
+		}
+	}
+}
+
+func (r *run) start() {
+	s, task := r.shift, r.Task
+	if r.queued = false; s.trace != nil {
 		s.say("%s starts task %d: %s", s.name, task.ID, describeTask(task))
 	}
 	if task.Op == lead.Confirm {
@@ -81,7 +111,9 @@ func (r *run) suspend() {
 	}
 	r.say("%s pauses task %d", r.name, r.ID)
 	r.reach("a task was paused")
-	r.suspended, r.due, r.timer = true, max(0, r.due-r.now), r.timer+1
+	if r.suspended = true; !r.queued {
+		r.due, r.timer = max(0, r.due-r.now), r.timer+1
+	}
 	if r.witness.evicts() {
 		r.process.after(100*time.Millisecond, func() {
 			if r.suspended {
@@ -96,14 +128,17 @@ func (r *run) resume() {
 	if r.suspended {
 		r.say("%s resumes task %d", r.name, r.ID)
 		r.reach("a task was resumed")
+		if r.fillSlots(); !r.queued {
+			r.queued, r.shift.queue = true, append(r.shift.queue, r)
+		}
 		r.suspended = false
-		r.wakeAfter(r.due)
+		r.fillSlots()
 	}
 }
 
 // cancel may come too late, as it does when a task is already storing its files.
 func (r *run) cancel() {
-	if r.Op == lead.Send || r.suspended || r.due-r.now > time.Minute || r.chance(80) {
+	if r.Op == lead.Send || r.suspended || r.queued || r.due-r.now > time.Minute || r.chance(80) {
 		r.finish(lead.Lost)
 	}
 }
@@ -128,6 +163,7 @@ func (r *run) finish(fault lead.Fault) {
 	if r.trace != nil {
 		r.say("%s ends task %d: %s", r.name, r.ID, [...]string{"done", "lost", "full", "crashed", "refused", "evicted"}[fault])
 	}
+	r.fillSlots()
 }
 
 // remembered reports whether the node knows what the task's recipe gives.

@@ -68,7 +68,7 @@ func (s *wildScheduler) Dispatch(v lead.View, p lead.Proposals, elapsed time.Dur
 }
 
 func (s *wildScheduler) start(v lead.View, p lead.Proposals, w *lead.Work) {
-	n, way := anyOf(s.world, v.Nodes()), pick(s.rng, []lead.Way{lead.InSlot, lead.InSlot, lead.InSlot, lead.InSlot, lead.Aside, lead.FromMemory})
+	n, way := anyOf(s.world, v.Nodes()), pick(s.rng, []lead.Way{lead.InSlot, lead.InSlot, lead.InSlot, lead.InSlot, lead.Queued, lead.Aside, lead.FromMemory})
 	if carriers := v.Carriers(w.To()); w.Op() == lead.Send && len(carriers) > 0 {
 		n, way = pick(s.rng, carriers), lead.OverLink
 	}
@@ -82,7 +82,7 @@ func (s *wildScheduler) meddle(v lead.View, p lead.Proposals, elapsed time.Durat
 	lately := func(n int) int { return max(0, n-1-s.rng.IntN(pick(s.rng, []int{4, n}))) }
 	w, n, r := s.seenWork[lately(len(s.seenWork))], pick(s.rng, s.seenNodes), s.seenTasks[lately(len(s.seenTasks))]
 	if s.onceIn(300*time.Millisecond, elapsed) {
-		p.Start(w, n, lead.Way(s.rng.IntN(5)))
+		p.Start(w, n, lead.Way(s.rng.IntN(6)))
 		p.Resume(r)
 		p.Probe(slices.Collect(v.Sites().All()), s.rng.Int64N(1e9)-1e8, 0, s.chance(50))
 	}
@@ -124,7 +124,8 @@ func anyOf[T any](w *world, from lead.List[T]) T { return from.At(w.rng.IntN(fro
 var wildRefusals = []string{
 	"start: the node is not connected", "start: the work is not wanted", "start: the job's work must be listed again",
 	"start: the work has as many tasks as it may", "start: the node does not carry the link", "start: the map has no recipe",
-	"start: the node has a task beside its slots", "start: the node has no free slot", "start: the work cannot be run that way", "start: the file is on its way",
+	"start: the node has a task beside its slots", "start: the node has no free slot", "start: the node has a task queued for every slot",
+	"start: the work cannot be run that way", "start: the file is on its way",
 	"pause: the task holds no slot", "pause: its node has yet to hear of the task", "resume: the task is not paused, or its node has no free slot",
 	"stop: the task has ended", "carry: the node is not connected", "carry: the node is no gateway", "carry: there is no such link",
 }

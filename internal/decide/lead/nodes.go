@@ -18,6 +18,7 @@ type Node struct {
 	diskSize int64 // in bytes
 	slots    int
 	slotted  []*TaskRun // the tasks that hold one
+	queued   []*TaskRun // those that wait for one, the oldest first
 	aside    *TaskRun   // one more, beside the slots
 	lastRun  uint64     // the latest to take a slot
 

@@ -92,6 +92,7 @@ const (
 	Aside          // beside the node's slots, with little memory
 	FromMemory     // a map's output, by a node that remembers its recipe; it takes no slot
 	OverLink       // a send, by a carrier of the link
+	Queued         // in the next of the node's slots to fall free, without waiting for another decision
 )
 
 // Start runs some work on a node. If it is being computed already, the tasks race: either's files
@@ -132,6 +133,8 @@ func (p Proposals) checkWay(w *Work, n *Node, way Way) string {
 		return unless(n.aside == nil, "the node has a task beside its slots")
 	case way == InSlot && op.Computes():
 		return unless(n.Idle() > 0, "the node has no free slot")
+	case way == Queued && op.Computes():
+		return unless(len(n.queued) < n.slots, "the node has a task queued for every slot")
 	}
 	return "the work cannot be run that way"
 }
@@ -139,14 +142,18 @@ func (p Proposals) checkWay(w *Work, n *Node, way Way) string {
 func (p Proposals) isUnderWay(r *TaskRun) bool { return r != nil && p.l.runs[r.id] == r }
 
 // Pause frees a task's slot at once, since a node obeys pauses before it starts anything. The
-// task keeps its memory, unless its node runs short and ends it as Evicted.
+// task keeps its memory, unless its node runs short and ends it as Evicted. The tasks that
+// are queued there are cancelled, or one of them would take the slot.
 func (p Proposals) Pause(r *TaskRun) bool {
 	unsent := func(t Task) bool { return t.ID == r.id }
-	if !p.accept("pause", unless(p.isUnderWay(r) && r.takesSlot() && !r.paused, "the task holds no slot")) ||
+	if !p.accept("pause", unless(p.isUnderWay(r) && r.takesSlot() && !r.paused && !r.queued, "the task holds no slot")) ||
 		!p.accept("pause", unless(!slices.ContainsFunc(r.node.directive.Start, unsent), "its node has yet to hear of the task")) {
 		return false
 	}
 	r.vacate()
+	for _, next := range r.node.queued {
+		next.cancel()
+	}
 	r.ranBefore, r.since, r.paused = r.Ran(p.l.now), p.l.now, true
 	r.work.job.paused++
 	d := &r.node.directive

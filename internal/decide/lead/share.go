@@ -107,6 +107,11 @@ func (st *Stage) batchSplits(side int, splits []piece.Split) {
 	if st.converted == nil {
 		st.converted = map[piece.Hash]bool{}
 	}
+	enough, most := st.batchSize(side, rows)
+	anchors := make([]bool, len(splits))
+	if enough <= anchoredRows && isWorthAnchoring(byHome) {
+		anchors, enough = findAnchors(splits), 2*anchoredRows // a bound, which few reach before the next anchor
+	}
 	batchers := map[uint32]func(rows int64) *batch{}
 	for i, split := range splits {
 		if i > 0 && (!slices.Equal(split.Hidden, splits[i-1].Hidden) || split.Mask.Compare(splits[i-1].Mask) != 0) {
@@ -116,8 +121,8 @@ func (st *Stage) batchSplits(side int, splits []piece.Split) {
 		if byHome[home] < homeRows {
 			home = 0
 		}
-		if batchers[home] == nil {
-			batchers[home] = st.batcher(side, rows)
+		if batchers[home] == nil || anchors[i] {
+			batchers[home] = st.batcherOf(side, enough, most)
 		}
 		if split.InPlace() {
 			b := batchers[home](weight(split) + inPlaceRows)
@@ -143,11 +148,19 @@ func (st *Stage) batchParts(side int, source *order.Source) {
 }
 
 // batcher returns a function that finds the batch for a side's next so many rows.
-// Batches grow with the side's total, so that their number hardly does.
 func (st *Stage) batcher(side int, total int64) func(rows int64) *batch {
+	enough, most := st.batchSize(side, total)
+	return st.batcherOf(side, enough, most)
+}
+
+// batchSize gives the rows that fill a batch, and the most that one should have. Batches grow with the side's total, so that their number hardly does.
+func (st *Stage) batchSize(side int, total int64) (enough, most int64) {
 	each := total / int64(st.feed.Limited().Batches)
-	most := max(mostBatchRows, each/mostBatchesFactor)
-	enough := min(max(batchRows, each, rowsPerCopiedRow*copiedRows(st.feed, side)), most)
+	most = max(mostBatchRows, each/mostBatchesFactor)
+	return min(max(batchRows, each, rowsPerCopiedRow*copiedRows(st.feed, side)), most), most
+}
+
+func (st *Stage) batcherOf(side int, enough, most int64) func(rows int64) *batch {
 	var open *batch
 	filled := enough
 	return func(rows int64) *batch {

@@ -77,6 +77,9 @@ const (
 	// batchRows is the least work worth a task of its own, and mostBatchRows the most that should
 	// keep a slot from other jobs. Between them a batch grows with its share. Chosen.
 	batchRows, mostBatchRows = 300_000, 16_000_000
+	// A side has batches of about anchoredRows, which begin where those of other jobs do, if that leaves
+	// it anchoredPerHome of them for each node and leastAnchored in all. Source: journal/cold-head-and-tail.md.
+	anchoredRows, anchoredPerHome, leastAnchored = 2_000_000, 4, 64
 	// homeRows is the least that one node must have of a share to get batches of its own. Fetching
 	// fewer, which take about a megabyte, costs no more than another task would (journal/locality.md).
 	homeRows = batchRows / 4

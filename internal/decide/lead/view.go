@@ -183,6 +183,9 @@ func (n *Node) Idle() int { return n.slots - len(n.slotted) }
 // Slotted lists the tasks that hold the node's slots.
 func (n *Node) Slotted() List[*TaskRun] { return List[*TaskRun]{n.slotted} }
 
+// Queued lists the tasks that wait at the node for a slot, the oldest first.
+func (n *Node) Queued() List[*TaskRun] { return List[*TaskRun]{n.queued} }
+
 // Aside is the one task that runs beside the slots, or nil.
 func (n *Node) Aside() *TaskRun { return n.aside }
 
@@ -339,7 +342,7 @@ func (r *TaskRun) IsPaused() bool { return r.paused }
 // IsCancelled reports whether the task was told to stop, or its node was lost. Either way it is not to blame.
 func (r *TaskRun) IsCancelled() bool { return r.cancelled }
 
-// Since is when it was started, or last paused or resumed.
+// Since is when it was started, or left its node's queue, or was last paused or resumed.
 func (r *TaskRun) Since() time.Duration { return r.since }
 
 // Ran is how long it has been running at a moment, without its pauses.

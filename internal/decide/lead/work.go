@@ -36,6 +36,7 @@ type TaskRun struct {
 	cancelled bool
 	paused    bool
 	aside     bool
+	queued    bool          // it waits at its node for the next slot that falls free
 	since     time.Duration // it was started, or last paused or resumed
 	ranBefore time.Duration // that moment
 	attempt   *Job          // nil for a repair
@@ -150,8 +151,11 @@ func (l *Lead) start(n *Node, task Task, a *Job, ended func(*TaskRun, Outcome)) 
 	if r.aside {
 		n.aside = r
 	} else if r.takesSlot() {
-		n.lastRun = r.id
-		r.occupy()
+		if n.lastRun, r.queued = r.id, n.Idle() <= 0; r.queued {
+			n.queued = append(n.queued, r)
+		} else {
+			r.occupy()
+		}
 	}
 	n.directive.Start = append(n.directive.Start, task)
 	return r
@@ -172,6 +176,15 @@ func (r *TaskRun) vacate() {
 	n.slotted, a.slotted = slices.DeleteFunc(n.slotted, is), slices.DeleteFunc(a.slotted, is)
 }
 
+// advanceQueue gives a free slot to the task that has been queued longest, as the node itself has done already.
+func (n *Node) advanceQueue(now time.Duration) {
+	if len(n.queued) > 0 && n.Idle() > 0 {
+		next := n.queued[0]
+		n.queued, next.queued, next.since = n.queued[1:], false, now
+		next.occupy()
+	}
+}
+
 // cancel asks a node to stop a task. Its slot is free once the node says so.
 func (r *TaskRun) cancel() {
 	if !r.cancelled {
@@ -190,8 +203,11 @@ func (l *Lead) finish(r *TaskRun, o Outcome) {
 		r.node.aside = nil
 	case r.paused:
 		r.attempt.paused--
+	case r.queued:
+		r.node.queued = slices.DeleteFunc(r.node.queued, func(s *TaskRun) bool { return s == r })
 	case r.takesSlot():
 		r.vacate()
+		r.node.advanceQueue(l.now)
 	}
 	if r.to != "" {
 		r.attempt.sent.add(r.to, -o.Unsent)

@@ -195,6 +195,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	defer writes.Close()
 	times.fetched = time.Now()
 	result, err := pool.RunWith(readsum.With(ctx, reads), task, pause)
+	times.began, times.fetched = times.began.Add(pause.Queued), times.fetched.Add(pause.Queued) // it held no slot meanwhile
 	w.tally.add(&t, Cost{CPU: result.CPU})
 	if times.computed, times.cpu = time.Now(), result.CPU; ctx.Err() != nil {
 		return ctx.Err()

@@ -108,8 +108,9 @@ func bands(bytes int64, batches, slots, finer int, held []int64) (edges []int) {
 		total += h + 1
 	}
 	slots = max(slots, 1)
-	// Every band reads some of every batch, so many batches take larger bands.
-	least := min(batches*leastExcerpt, largestBand)
+	// Every band reads some of every batch, so many batches take larger bands. But the last ones are the job's
+	// tail, so they stay short and leave no slot without one, as long as that reads no block more than about twice.
+	least := max(min(batches*usualExcerpt, largestBand, int(bytes)/slots/bandsPerSlot), batches*leastExcerpt)
 	size := func(band int) float64 {
 		return float64(max(least, min(usualBand, leastBand<<min(2*(band/slots), 4))) / finer)
 	}

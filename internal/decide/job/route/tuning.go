@@ -26,10 +26,12 @@ const (
 	// usualBand is the bytes for one combine task: about a second of a slot (slotRate). The first tasks have
 	// leastBand bytes, below which more tasks only cost more. Source: by hand.
 	usualBand, leastBand = 12 << 20, 1536 << 10
-	// leastExcerpt is the bytes that a combine should read of each batch, so that a large share takes larger bands.
-	// It is read in whole blocks, of up to about 20 kB. Bands stop at largestBand bytes, which a combine
-	// fetches to its disk, and which keep a slot for some tens of seconds. Source: shuffle.md.
-	leastExcerpt, largestBand = 64 << 10, 512 << 20
+	// usualExcerpt is the bytes that a combine should read of each batch, so that a large share takes larger bands. It is read in
+	// whole blocks, of up to about 20 kB, so no band is made smaller than leastExcerpt for each batch. Source: shuffle.md.
+	usualExcerpt, leastExcerpt = 64 << 10, 16 << 10
+	// Above that, bands stop at largestBand bytes, which keep a slot for ten to twenty seconds, and
+	// there are bandsPerSlot for each slot. Source: cold-head-and-tail.md.
+	largestBand, bandsPerSlot = 96 << 20, 2
 	// finerIfOpen is how many times smaller those bands are for a share whose keys are unknown. Source: by hand.
 	finerIfOpen = 4
 	// A job whose next file fits on no one node is cut again, refineBits halvings finer, up to mostRefinements times.

@@ -15,12 +15,17 @@ type dispatcher struct {
 	shares   shares
 	memos    memos
 	carriers carriers
+	paces    paces
+	// mostlyIdle says that over half of the slots are free, with no work left that has not begun.
+	mostlyIdle bool
 	// named counts the inputs of the tasks that this decision has started.
 	named int
+	// way says which slots are being handed out: the free ones, or those that are about to be (queue.go).
+	way lead.Way
 }
 
 // dispatch starts every send, fills free slots by turns, races stragglers on the slots that
-// are left, takes back slots that are owed to others, and lets small jobs run beside them.
+// are left, takes back slots that are owed to others, queues the next tasks, and lets small jobs run beside the slots.
 func (d *dispatcher) dispatch(elapsed time.Duration) {
 	var free []*lead.Node
 	slots := 0
@@ -32,6 +37,7 @@ func (d *dispatcher) dispatch(elapsed time.Duration) {
 		}
 	}
 	d.shares.advance(d.jobs, slots, elapsed)
+	d.excuseQueued(+1)
 	d.tidyPreemption()
 	d.shelter()
 	for _, a := range d.jobs {
@@ -41,39 +47,62 @@ func (d *dispatcher) dispatch(elapsed time.Duration) {
 		free = d.fill(free)
 	}
 	d.preempt(free)
+	d.queueAhead()
 	d.overtake()
 }
 
-func (d *dispatcher) isFree(n *lead.Node) bool { return n.Idle() > 0 && !d.IsSpared(n) }
+func (d *dispatcher) isFree(n *lead.Node) bool { return d.room(n) > 0 && !d.IsSpared(n) }
+
+// room counts the node's slots of the sort that is being handed out.
+func (d *dispatcher) room(n *lead.Node) int {
+	if d.way != lead.Queued {
+		return n.Idle()
+	} else if n.Idle() > 0 {
+		return 0
+	}
+	return d.opening(n)
+}
 
 // A chooser picks one of the free nodes for some work, or none.
 type chooser func(*work, []*lead.Node) *lead.Node
 
-// fill hands out the free slots one by one, and returns the nodes that are still free.
+// fill hands out the free slots, and returns the nodes that are still free.
 func (d *dispatcher) fill(free []*lead.Node) []*lead.Node {
-	give := func(t *turn, choose chooser) bool {
-		r := d.offer(t, func(w *work) *lead.Node { return choose(w, free) })
-		if r != nil && !d.isFree(r.Node()) {
-			free = slices.DeleteFunc(free, func(n *lead.Node) bool { return n == r.Node() })
-		}
-		return r != nil
-	}
 	// A job resumes what it has begun before it begins more, and moves a paused task only if it has nothing else to do.
-	passes := []chooser{d.ownNode, d.localNode, d.anyNode, d.otherNode}
+	free = d.handOut(free, d.ownNode, d.localNode, d.anyNode, d.otherNode)
+	idle := 0
+	for _, n := range free {
+		idle += n.Idle()
+	}
+	d.mostlyIdle = len(free) > 0 && 2*idle > d.Slots()
+	for _, a := range d.jobs {
+		for t := (&turn{job: a}); len(free) > 0 && d.give(t, d.rival, &free); {
+		}
+	}
+	return free
+}
+
+// handOut gives the nodes' slots one by one to the jobs whose turn it is. The first and the last pass are only for paused tasks.
+func (d *dispatcher) handOut(free []*lead.Node, passes ...chooser) []*lead.Node {
 	for t := range d.turns() {
 		onlyForPaused := t.pass == 0 || t.pass == len(passes)-1
-		if onlyForPaused && t.Paused() == 0 || !give(t, passes[t.pass]) {
+		if onlyForPaused && t.Paused() == 0 || !d.give(t, passes[t.pass], &free) {
 			t.endPass(len(passes))
 		}
 		if len(free) == 0 {
 			return nil
 		}
 	}
-	for _, a := range d.jobs {
-		for t := (&turn{job: a}); len(free) > 0 && give(t, d.rival); {
-		}
-	}
 	return free
+}
+
+// give starts one of a job's tasks, if it can, and takes its node off the list once that is full.
+func (d *dispatcher) give(t *turn, choose chooser, free *[]*lead.Node) bool {
+	r := d.offer(t, func(w *work) *lead.Node { return choose(w, *free) })
+	if r != nil && !d.isFree(r.Node()) {
+		*free = slices.DeleteFunc(*free, func(n *lead.Node) bool { return n == r.Node() })
+	}
+	return r != nil
 }
 
 // offer goes on through the job's work until choose finds a node with a free slot for
@@ -113,7 +142,7 @@ func (d *dispatcher) occupy(w *work, paused *task, n *lead.Node) *task {
 	case d.propose.Resume(paused.TaskRun):
 		return paused
 	}
-	return d.start(w, n, lead.InSlot)
+	return d.start(w, n, d.way)
 }
 
 // start returns nil if the lead refuses.
@@ -256,7 +285,7 @@ func (d *dispatcher) idlest(nodes []*lead.Node, but *lead.Node) (best *lead.Node
 		if n == but || !d.isFree(n) {
 			continue
 		}
-		if best == nil || cmp.Or(cmp.Compare(best.Idle(), n.Idle()), cmp.Compare(n.LastStarted(), best.LastStarted())) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(d.room(best), d.room(n)), cmp.Compare(n.LastStarted(), best.LastStarted())) < 0 {
 			best = n
 		}
 	}

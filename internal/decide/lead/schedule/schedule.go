@@ -13,6 +13,7 @@
 //	turns.go     say in what order jobs are offered the free slots
 //	dispatch.go  pick a node for each piece of work, and race the stragglers (straggle.go)
 //	preempt.go   pause the tasks whose slots are owed to other jobs
+//	queue.go     queue the next task at each slot that is about to fall free
 //	aside.go     let small jobs run beside the slots
 //	links.go     keep the links measured
 //
@@ -51,7 +52,7 @@ type Scheduler struct {
 
 // New returns a scheduler that has heard nothing.
 func New() *Scheduler {
-	s := &Scheduler{}
+	s := &Scheduler{slots: dispatcher{paces: paces{}}}
 	s.disks.site, s.slots.site, s.links.site = &s.site, &s.site, &s.site
 	s.slots.carriers = carriers{site: &s.site, past: map[piece.Site]*pastOfLink{}, dealt: map[piece.Site]map[hand]*dealt{}}
 	return s
@@ -119,7 +120,9 @@ func (s *Scheduler) Hear(event lead.Event) {
 		jobOf(e.Job).disk.refuse(now, nil)
 		jobOf(e.Job).disk.parcel = true
 	case lead.TaskEnded:
-		taskOf(e.Run).ended(e.Fault, now)
+		if taskOf(e.Run).ended(e.Fault, now); e.Fault == lead.None {
+			s.slots.paces.learn(e.Run, now)
+		}
 	case lead.RecipeKnown:
 		s.slots.memos.add(e.Recipe, e.Node.Name())
 	case lead.LinkMeasured:

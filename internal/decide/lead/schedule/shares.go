@@ -46,7 +46,8 @@ type pool struct {
 	forOverdue   quota
 	forLinks     quota
 	forOvertaken quota
-	// forBrief goes before that, while large jobs have a long spell of work.
+	// forHeaviest and then forBrief go before that, while large jobs have a long spell of work.
+	forHeaviest quota
 	forBrief    quota
 	inLongSpell bool
 	// tendedAt is when one of its jobs last had a slot from the neglected jobs' quota. A new pool joins at the back,
@@ -104,6 +105,7 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 		p.forLinks.accrue(linksShare*own, elapsed)
 		p.forOvertaken.accrue(overtakenShare*own, elapsed)
 		p.forBrief.accrue(briefShare*own, elapsed)
+		p.forHeaviest.accrue(heaviestShare*own, elapsed)
 		p.watchSupply(own)
 		p.watchSpell(own)
 	}
@@ -143,6 +145,8 @@ type tenancy struct {
 	overtaken, arrivedAt time.Duration
 	// canWait says that it is large, but that the links have enough to carry without it.
 	canWait bool
+	// endsLast says that it is the largest, and needs the links for longer than the slots need for all the pool's work.
+	endsLast bool
 }
 
 // count notes that the job has taken a slot, or with -1 that it has left one.
@@ -195,18 +199,19 @@ type quota struct {
 	slots   float64
 	running int
 	ended   int     // since the last decision, but still counted as running
+	excused int     // counted as running, but only queued for a slot or about to leave one (queue.go)
 	credit  float64 // slot-seconds
 }
 
 func (q *quota) accrue(slots float64, elapsed time.Duration) {
 	q.slots = slots
-	q.credit = min(mostCredit, q.credit+(q.slots-float64(q.running))*elapsed.Seconds())
-	q.running, q.ended = q.running-q.ended, 0
+	q.credit = min(mostCredit, q.credit+(q.slots-float64(q.running-q.excused))*elapsed.Seconds())
+	q.running, q.ended, q.excused = q.running-q.ended, 0, 0
 }
 
 // spent reports whether it may start no more tasks for now. No quota is no limit.
 func (q *quota) spent() bool {
-	return q != nil && (q.credit <= 0 || float64(q.running) >= math.Ceil(q.slots))
+	return q != nil && (q.credit <= 0 || float64(q.running-q.excused) >= math.Ceil(q.slots))
 }
 
 // charge counts a task's slot against a quota, if there is one.

@@ -17,6 +17,8 @@ const (
 	// briefShare of them goes before that, to brief jobs, once large ones have queued longSpell of work for each slot (small-jobs-at-size.md).
 	briefShare = 0.9
 	longSpell  = 14 * time.Second
+	// heaviestShare goes before even that, to a job that will end the night, so that the links do not wait for every brief one (cold-head-and-tail.md).
+	heaviestShare = 1.0 / 3
 	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled jobs
 	// take turns with it, since one that never ends would be the oldest for ever. Chosen.
 	starvingShare = 1.0 / 16
@@ -78,11 +80,22 @@ const (
 	memosKept = 1 << 15
 )
 
+// Queueing tasks at nodes. Source: cold-head-and-tail.md.
+const (
+	// briefTask is the longest usual time of a task that has another queued behind it. A longer one loses little to the lead's few tens of milliseconds.
+	briefTask = 200 * time.Millisecond
+	// longestQueued is how long a task waits at a node before it is taken back. Chosen: well within the five seconds that an urgent job is promised.
+	longestQueued = 3 * briefTask
+)
+
 // Stragglers.
 const (
 	// A task is raced once it has run for slowFactor times as long as its fellows, and for grace, which
 	// keeps a hiccup from making a straggler of a very short task. Chosen.
 	slowFactor, grace = 3, 1500 * time.Millisecond
+	// While most slots are idle, a task whose fellows take worthRacing or more is raced at idleFactor times that. On a node whose
+	// tasks take slowPace times as long as usual, it is raced at once. Each task has the weight newPace in that figure. All are chosen.
+	worthRacing, idleFactor, slowPace, newPace = 2 * time.Second, 1.5, 1.4, 1.0 / 8
 	// guessedTime stands for a task's fellows until one has ended. Chosen.
 	guessedTime = 3 * time.Second
 	// A task takes at least as long as its input beyond hugeInput bytes does at hugeRate bytes a second (terabytes.md).

@@ -170,6 +170,7 @@ func (p *pool) turns() (turns []turn) {
 //
 // What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
 // So in a long spell of large work they have a quota that goes first. In a short one they lose little by waiting, and the links would lose much.
+// A job whose bytes will take longer than all that work keeps a smaller quota even then, since the night ends when they have crossed.
 func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
@@ -177,6 +178,11 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	overdue, overtaken := oldestFirst(peers, (*job).isOverdue), oldestFirst(peers, (*job).isOvertaken)
 	for _, a := range overdue {
 		turns = append(turns, turn{job: a, quota: &p.forOverdue})
+	}
+	for _, a := range peers {
+		if p.inLongSpell && a.endsLast {
+			turns = append(turns, turn{job: a, quota: &p.forHeaviest})
+		}
 	}
 	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
 		if p.inLongSpell && a.isBrief() {
@@ -215,7 +221,7 @@ func largestFirst(jobs []*job) []*job {
 func (p *pool) watchSupply(slots float64) {
 	var queued time.Duration
 	for _, a := range p.jobs {
-		queued, a.canWait = queued+a.Load(), false
+		queued, a.canWait, a.endsLast = queued+a.Load(), false, false
 	}
 	supply := map[int64]float64{} // seconds, by deadline
 	for _, a := range largestFirst(p.jobs) {
@@ -223,6 +229,7 @@ func (p *pool) watchSupply(slots float64) {
 		// A job that has finished no task may be large only by a wrong guess. One that later jobs keep overtaking has waited enough.
 		a.canWait = supply[rank.Deadline]*slots > queued.Seconds() && a.longestTask > 0 && a.overtaken < overtakenAfter
 		if !rank.Stalled && !a.IsRationed() { // or it keeps no link busy
+			a.endsLast = supply[rank.Deadline] == 0 && rank.LeastSeconds()*slots > queued.Seconds()
 			supply[rank.Deadline] += rank.LeastSeconds()
 		}
 	}

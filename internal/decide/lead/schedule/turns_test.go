@@ -32,10 +32,12 @@ type race struct {
 	now   time.Duration
 	split piece.Split // that the next job reads
 	took  map[piece.Owner]time.Duration
+	slots map[piece.Node]int
 	tasks []*racing
 	aside []lead.Task
 
-	evicting bool // nodes have no memory for paused tasks
+	slow     piece.Node // whose tasks take twice as long
+	evicting bool       // nodes have no memory for paused tasks
 	used     map[piece.Owner]time.Duration
 	finished map[piece.Owner]int
 	events   []string
@@ -51,7 +53,9 @@ type racing struct {
 
 func newRace(slots ...int) *race {
 	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }, Scheduler: schedule.New(), Stalls: explain.Stalls}), split: splits[0], took: map[piece.Owner]time.Duration{}}
+	r.slots = map[piece.Node]int{}
 	for i, slots := range slots {
+		r.slots[piece.Node(fmt.Sprint("a/", i))] = slots
 		r.Heard(piece.Node(fmt.Sprint("a/", i)), lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
 	}
 	return r
@@ -81,13 +85,25 @@ func (r *race) run(d time.Duration) {
 				r.events = append(r.events, fmt.Sprintf("%s fails: %s", report.Attempt, report.Failure))
 			}
 		}
-		for _, task := range r.tasks {
-			if !task.paused {
-				task.left -= lead.Tick
+		r.work()
+	}
+}
+
+// work plays one tick. A task that finds its node's slots taken waits for one.
+func (r *race) work() {
+	taken := map[piece.Node]int{}
+	for _, task := range r.tasks {
+		if task.paused || task.fault != lead.None {
+			continue
+		}
+		if !task.Aside {
+			if taken[task.node]++; taken[task.node] > r.slots[task.node] {
+				continue
 			}
-			if !task.paused && !task.Aside {
-				r.used[task.Owner] += lead.Tick
-			}
+			r.used[task.Owner] += lead.Tick
+		}
+		if task.left -= lead.Tick; task.node == r.slow {
+			task.left += lead.Tick / 2
 		}
 	}
 }
