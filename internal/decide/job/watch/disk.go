@@ -26,6 +26,8 @@ type diskWatch struct {
 	// displaced says that its groups may not lie where they would have had it run alone: it has
 	// been evicted, or taken over, or a site has been dark. restarted says that it has begun again for that.
 	displaced, restarted bool
+	// byRoom says that it has begun again with its groups placed by the sites' room.
+	byRoom bool
 }
 
 func (w *Watch) setShortage(site int, short order.Shortage) {
@@ -62,6 +64,7 @@ func (w *Watch) ReviewDisks() (relief Relief, tooLarge string) {
 			w.disks.restarted = true
 			relief = w.Restart()
 		case allLive && s.holdsMostlyScratch() && w.router.PlaceByRoom():
+			w.disks.byRoom = true
 			relief = w.Restart()
 		case allLive:
 			return relief, doesNotFit(s)
@@ -84,6 +87,10 @@ func (w *Watch) canShun(site int) bool {
 // A stage that maps earlier parts there is fed again, with those parts at other sites.
 func (w *Watch) shun(site int) Relief {
 	w.router.Shun(site, fmt.Sprintf("the disks at %s were full", w.sites[site].name))
+	if w.disks.byRoom {
+		// This is the job's last try, so no other site may stay full of what it relayed or merged on the way there.
+		return w.relieve(w.view.Live(), (*rules.Stage).IsFed)
+	}
 	return w.relieve(1<<site, func(st *rules.Stage) bool {
 		return st.UnderWay() && st.Own(site) != 0 && slices.ContainsFunc(st.Spec().Sides, func(side piece.Side) bool { return side.Scan == nil })
 	})
