@@ -20,6 +20,7 @@ import ideal
 
 GOODPUT = 0.94  # as in the simulator
 LEAST_PACKED = 1 / 20  # of a part, likewise
+OUTLINE_BYTES = 0.7  # for each value, with its verdict; likewise
 
 
 class Trees:
@@ -35,6 +36,7 @@ class Trees:
             at = nexts[rows, at]
         whole = (at == at[:, :1]).all(axis=1)
         self.next, self.root, self.through = nexts[whole], at[whole, 0], (through @ (1 << np.arange(n)))[whole]
+        self.link = np.arange(n) * n + self.next
 
 
 class Exchange:
@@ -42,6 +44,7 @@ class Exchange:
         n, self.trees, self.count = trees.n, trees, count
         held = np.sum([[flow["Pieces"]["Bytes"] for flow in side["Flows"]] for side in stage["Sides"]], axis=0)
         sizes = np.array([sum(held[s] for s in range(n) if sites >> s & 1) for sites in range(1 << n)])
+        unmerged = sizes.copy()
         if any(side["Combine"] for side in stage["Spec"]["Sides"]):
             for sites in range(1, 1 << n):
                 apart = sum(o["Share"] * (o["Cover"] & sites).bit_count() for o in stage["Overlaps"])
@@ -49,12 +52,16 @@ class Exchange:
         self.sent = sizes[trees.through] * (trees.next != np.arange(n)) / 1e6
         part, bases = stage["Parts"]["Bytes"] / 1e6 * is_output, self.sent * (trees.next == trees.root[:, None])
         self.copy = np.maximum(stage["Packs"] * part - stage["Saves"] * bases, LEAST_PACKED * part)
+        # A piece that asks first sends an outline in place of its minimums and maximums, and then only the winning ones.
+        extremes = stage["Spec"].get("Extremes") or []
+        spared, winners = sum(x["Share"] * (1 - OUTLINE_BYTES / x["Bytes"]) for x in extremes), sum(x["Share"] for x in extremes) * sizes[-1] / unmerged[-1]
+        self.sent = np.minimum(self.sent, (1 - spared) * self.sent + winners * unmerged[trees.through] / 1e6)
 
     def cheapest(self, price):
         """Returns the megabytes on each link of the tree and second site that cost least."""
         t, sites = self.trees, np.arange(self.trees.n)
         copies = np.where(t.root[:, None] == sites, np.inf, self.copy * price[t.root])
-        best = ((self.sent * price[sites, t.next]).sum(axis=1) + copies.min(axis=1)).argmin()
+        best = (np.einsum("ij,ij->i", self.sent, price.ravel()[t.link]) + copies.min(axis=1)).argmin()
         load, second = np.zeros_like(price), copies[best].argmin()
         load[sites, t.next[best]] = self.sent[best]
         load[t.root[best], second] += self.copy[best, second]
@@ -87,12 +94,12 @@ def exchanges(profile, divided):
             for stage in (by_home(alike[key][0]) if divided and np.any(alike[key][0]["Slabs"]) else [alike[key][0]])]
 
 
-def fullest(night, room):
-    """Returns the least possible use of the busiest link, as a share of its room, by column generation."""
-    price, columns, value = 1 / np.maximum(room, 1e-9), [], np.inf
+def fullest(night, room, columns):
+    """Returns the least possible use of the busiest link, as a share of its room, by column generation. It adds to the columns."""
+    price, value = 1 / np.maximum(room, 1e-9), np.inf
     while True:
         cheapest = [exchange.cheapest(price) for exchange in night]
-        if columns and sum((load * price).sum() for load in cheapest) > .998 * value:
+        if sum((load * price).sum() for load in cheapest) > .998 * value:
             return value
         columns += enumerate(cheapest)
         result = linprog([1] + [0] * len(columns), np.array([-room.ravel(), *(load.ravel() for _, load in columns)]).T, np.zeros(room.size),
@@ -102,10 +109,10 @@ def fullest(night, room):
 
 def optimum(root, divided=False):
     scenario, profile = yaml.safe_load((root / "scenario.yaml").read_text()), json.loads((root / "profile.json").read_text())
-    night, seconds = exchanges(profile, divided), 100
+    night, seconds, columns = exchanges(profile, divided), 100, []
     for _ in range(5):  # links swing, so their room is not quite in proportion to the time
         room = ideal.capacity(scenario, seconds)
-        seconds *= fullest(night, GOODPUT * np.array([[room.get((a, b), 0) for b in profile["Sites"]] for a in profile["Sites"]]))
+        seconds *= fullest(night, GOODPUT * np.array([[room.get((a, b), 0) for b in profile["Sites"]] for a in profile["Sites"]]), columns)
     return seconds
 
 

@@ -120,11 +120,13 @@ func (l *link) enqueue(r *run) {
 		l.deliver(r, l.receiver(r.Product.File))
 		return
 	}
+	queued := float64(r.Product.File.Size)
 	for _, earlier := range l.queue {
 		if earlier.Owner == r.Owner {
-			earlier.Rank = r.Rank
+			earlier.Rank, queued = r.Rank, queued+float64(earlier.Product.File.Size)
 		}
 	}
+	r.urgent = r.Product.Label.Kind == lead.Verdict || queued <= max(leastBrief, l.rate*briefUse.Seconds())
 	l.queue = append(l.queue, r)
 	l.serve()
 }
@@ -170,12 +172,14 @@ func (l *link) compare(a, b *run) int {
 		return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
 	}
 	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(l.users.Position(a.Rank.User), l.users.Position(b.Rank.User)),
-		a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
+		cmp.Compare(b.urgency(), a.urgency()), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
 }
 
-// urgency is 1 for a verdict, which goes before its user's other parcels, as in package site.
+// As in package wan, a verdict goes before its user's other parcels, and so do those of a job with this little of the link queued.
+const briefUse, leastBrief = 250 * time.Millisecond, 4 << 10
+
 func (r *run) urgency() int {
-	if r.Product.Label.Kind == lead.Verdict {
+	if r.urgent {
 		return 1
 	}
 	return 0

@@ -79,6 +79,7 @@ func (r *Router) match(st *stage) {
 // need a dark site are matched apart from the others, as if it were back.
 func (r *Router) rematch(st *stage) *Draft {
 	window, standsFor := st.window()
+	r.reprice(st, window)
 	live, dark := r.view.Live(), r.darkSites(st)
 	d := &Draft{offers: map[*group]*offer{}, committed: r.committed, windowed: standsFor > 1}
 	var ready, waiting []*group
@@ -122,7 +123,7 @@ func (r *Router) problem(st *stage, l lot, offers map[*group]*offer, standsFor f
 	p := place.Problem{Rule: r.config.Rule, Without: r.config.Without, Copy: st.IsOutput() && r.view.Copies() > 1, Home: r.view.Number(r.config.Self)}
 	for _, g := range l.groups {
 		want := &offers[g].group
-		if p.Copy && !r.config.Unpacked && (want.Out > packAbove || want.Known > 0) {
+		if p.Copy && r.mayPack(st) && (want.Out > packAbove || want.Known > 0) {
 			packed := st.sizes.packed.of(want.Out)
 			p.Packed, p.Loose, p.Rebate = true, float64(want.Out)/float64(packed), st.rebate()
 			want.Out = packed
@@ -130,6 +131,9 @@ func (r *Router) problem(st *stage, l lot, offers map[*group]*offer, standsFor f
 		p.Groups = append(p.Groups, enlarged(*want, standsFor))
 	}
 	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st, net)
+	if r.outlinesPay(st) {
+		p.Asking = st.asking(&st.sizes)
+	}
 	p.Budget = st.budget(r)
 	passOverLate(p.Sites, r.wholesDue(st, r.stages, net))
 	p.Links = net.linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })

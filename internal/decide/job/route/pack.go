@@ -10,7 +10,7 @@ import (
 func (c *cluster) packs(st *stage, g *group, h hop) bool {
 	spared := st.known(g, h.From, h.To) * float64(h.size)
 	pays := h.size > packAbove || spared > max(leastSpared, packDelay.Seconds()*h.rate)
-	return st.IsOutput() && !c.config.Unpacked && pays && !c.network().links[h.From][h.To].Plain && !c.barred.Has(h.To)
+	return st.IsOutput() && c.mayPack(st) && pays && !c.network().links[h.From][h.To].Plain && !c.barred.Has(h.To)
 }
 
 // rebate is how much of a piece that the second site has need not cross again in the

@@ -13,6 +13,7 @@
 //	room.go     choose the reducers by disk space instead, for a job that has not fitted otherwise
 //	commit.go   bind to their offers enough groups to fill the links for a few seconds
 //	outline.go  choose the groups whose sites ask before they send a minimum or a maximum
+//	price.go    say whether that, and packing a part, are worth their processor time
 //	early.go    send what can be sent while a site is dark or far behind
 //	review.go   take back the groups that a link or a site would make late
 //	spread.go   send each group's part to the sites that need it
@@ -30,6 +31,7 @@ import (
 	"braid/internal/decide/homes"
 	"braid/internal/decide/job/atlas"
 	"braid/internal/decide/job/rules"
+	"braid/internal/decide/order"
 	"braid/internal/decide/place"
 )
 
@@ -84,6 +86,7 @@ type exchange struct {
 	sizes    sizes
 	early    early
 	matching matching
+	price    order.CorePrice // as of the last matching; until then every saving is bought
 	commitAt time.Duration
 }
 

@@ -128,7 +128,7 @@ func (k *links) medianRate() int64 {
 }
 
 // chooseEffort has large exchanges code their text densely while the site's cores would otherwise wait for its links.
-// Where no link could ever keep the cores waiting, it has all stages code quickly.
+// Where the links are so fast that even tight coding costs more time than it saves, it has all stages code quickly.
 func (k *links) chooseEffort() {
 	if k.now < k.effortAt {
 		return
@@ -160,16 +160,15 @@ func (k *links) chooseEffort() {
 	}
 }
 
-// paysToCodeQuickly says whether all of a site's links are measured, and the slowest alone could carry all that the slots can write.
-// One link's rate may be that of an uplink which all share, so their sum would prove nothing.
+// paysToCodeQuickly says whether all of a site's links are measured, and are too fast for tight coding even if each is taken
+// to be as slow as the slowest. A piece is coded before its way is known, and that link may be the only way to its site.
 func paysToCodeQuickly(rates []int64, links, slots int) bool {
-	return len(rates) == links && (links == 0 || slices.Min(rates) >= int64(max(slots, 1))*quickRate)
+	return len(rates) == links && (links == 0 || !order.PriceOfCores(float64(links)*float64(slices.Min(rates)), float64(max(slots, 1))).Buys(order.TightCoding))
 }
 
-// paysToCodeDensely says whether the slots could do the work that waits for them, and code all the
-// bytes densely too, before links of this rate had sent those bytes.
+// paysToCodeDensely counts only the slots that the waiting work leaves idle while links of this rate send the bytes.
 func paysToCodeDensely(bytes, rate float64, load time.Duration, slots int) bool {
-	return rate > 0 && load.Seconds()+bytes/denseRate < float64(slots)*bytes/rate
+	return rate > 0 && bytes > 0 && order.PriceOfCores(rate, float64(slots)-load.Seconds()*rate/bytes).Buys(order.DenseText)
 }
 
 // toExchange is about the bytes that the site has to send for a large stage, and 0 for a small one.

@@ -168,13 +168,5 @@ const (
 	nearlyAsFast = 0.9
 )
 
-// Dense coding. Source: dense-text.md.
-const (
-	effortEvery = 200 * time.Millisecond
-	// denseRate is the bytes a second of pieces that one slot codes densely, if they are all text. It allows for decoding as many.
-	denseRate = 1 << 20
-)
-
-// quickRate is the most bytes a second of quickly coded pieces that a slot makes, if it maps and reduces its share of them too.
-// It is about twice what a rollup of random columns reaches. Source: kernel-cpu.md.
-const quickRate = 16 << 20
+// effortEvery is how often the stages' coding is chosen again. Source: dense-text.md.
+const effortEvery = 200 * time.Millisecond
