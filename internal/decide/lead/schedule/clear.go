@@ -8,7 +8,7 @@ import (
 
 // A stage that goes through one reducer cannot be cut finer, so its combine needs room on one node for all of the
 // site's share. But the maps have spread their files over every node, and may be all that is in its way. So before
-// such a job is said not to fit, its scratch here is made again, with those maps kept off the node with the most room.
+// such a job is said not to fit, its scratch here is made again, with those maps and its other stages kept off the node with the most room.
 
 // clearNode does that for the first job, which is starved. It does so once, so the job still ends if it does not fit.
 func (s survey) clearNode(a *job) {
@@ -36,5 +36,6 @@ func (s *site) keepsOff(w *work, n *lead.Node) bool {
 	canTake := func(other *lead.Node) bool {
 		return other != n && !s.IsSpared(other) && !slices.Contains(w.crashedOn, other)
 	}
-	return n.Name() == c.cleared && w.Op() == lead.Map && w.HasOneReducer() && (s.now < c.clearedAt+lead.FullFor || s.Nodes().Any(canTake))
+	needsIt := w.HasOneReducer() && w.Op() != lead.Map
+	return n.Name() == c.cleared && !needsIt && (s.now < c.clearedAt+lead.FullFor || s.Nodes().Any(canTake))
 }

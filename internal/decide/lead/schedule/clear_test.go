@@ -115,6 +115,31 @@ func (s *tightSite) do(n *tightNode, task lead.Task, news *lead.News) lead.Fault
 	return lead.None
 }
 
+func TestAJobsOtherStagesKeepOffTheClearedNodeToo(t *testing.T) {
+	s := newTightSite(2, 70*mb)
+	for _, n := range s.nodes {
+		s.join(n)
+	}
+	own := s.submit()
+	s.run(5 * time.Second)
+	layout := &order.Layout{ID: piece.Name("layout"), Stage: stage.ID, Feed: own.ID, Runs: []piece.Fingerprint{tightBatches}, Bands: make([][]int, 1)}
+	s.Ordered("b", order.Orders{Attempt: "job", Memo: order.Memo{Layouts: []*order.Layout{layout}}})
+	s.run(10 * time.Minute)
+	other := &order.Feed{ID: piece.Name("other"), Stage: new(*stage), Sites: []piece.Site{"a"}}
+	other.Stage.ID = piece.Name("another stage")
+	s.Ordered("b", order.Orders{Attempt: "job", Memo: order.Memo{Feeds: []*order.Feed{other}}})
+	s.Resolved(lead.Resolve{Attempt: "job", Feed: other}, [][]piece.Split{slices.Repeat(splits[:1], 4)}, nil)
+	cleared := slices.MaxFunc(s.nodes, func(a, b *tightNode) int { return int(a.free - b.free) })
+	free, maps := cleared.free, s.maps
+	for range 40 {
+		s.combined = false
+		s.run(lead.Tick)
+	}
+	if s.maps < maps+4 || cleared.free != free {
+		t.Errorf("%d maps of the other stage ran, and took %d bytes of the cleared node", s.maps-maps, free-cleared.free)
+	}
+}
+
 // The maps write 700 MB, so the combine fits only on a node that has at most four of their ten files.
 func TestAMapThatCrashesOnEveryOtherNodeMayUseTheClearedOne(t *testing.T) {
 	for crashes := range 2 {
