@@ -14,8 +14,8 @@ import (
 
 // worthAsking reports whether outlines would spare an exchange of so many seconds enough of its bytes, and more
 // time than they add to a group's way or take from the slots.
-func (r *Router) worthAsking(st *stage, sizes *sizes, seconds float64, price order.CorePrice) bool {
-	if len(st.Spec().Extremes) == 0 || r.config.Unasked {
+func (c *cluster) worthAsking(st *stage, sizes *sizes, seconds float64, price order.CorePrice) bool {
+	if len(st.Spec().Extremes) == 0 || c.config.Unasked {
 		return false
 	}
 	saving := 1 - st.asking(sizes).Crossing(1, 1)
@@ -52,8 +52,8 @@ func (r *Router) outlinesPay(st *stage) bool {
 }
 
 // meansToAsk reports whether the rest of a stage goes by outlines whenever slots are to spare.
-func (r *Router) meansToAsk(st *stage) bool {
-	return st.IsCut() && !st.HasFewGroups() && r.worthAsking(st, &st.sizes, st.matching.left.Seconds(), st.price)
+func (c *cluster) meansToAsk(st *stage) bool {
+	return st.IsCut() && !st.HasFewGroups() && c.worthAsking(st, &st.sizes, st.matching.left.Seconds(), st.price)
 }
 
 // chooseOutlines has a route that is being committed go by outlines, if it should, and then counts only what its hops will carry.
