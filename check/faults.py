@@ -168,6 +168,14 @@ class Nemesis:
     def ledger_outlives(self, nodes):
         return 2 * len(self.voters - set(nodes)) > self.seats
 
+    def logs_outlive(self, nodes):
+        """Whether each site that loads keeps enough voters of its own log, by their disks. docs/ledger.md has the sizes."""
+        for site in {node.split("/")[0] for node in nodes} & {*self.world.holders, *self.world.heirs.values(), NEW_SITE}:
+            voters = {node for node in self.world.nodes(site) if self.lab.votes(node, "site-log")}
+            if len(voters) < min(len(self.world.nodes(site)), 3) or 2 * len(voters - set(nodes)) < len(voters):
+                return False
+        return True
+
     def ledger_is_whole(self):
         self.survey()
         sites = [self.world.nodes(site) for site in self.world.sites]
@@ -176,7 +184,7 @@ class Nemesis:
     def is_survivable(self, fault, moving=()):
         """Whether braid promises to survive the loss of these disks, after the losses so far.
 
-        Most voters must keep theirs. Input needs a sound copy on another node. So does output from before the last
+        Most voters of the ledger, and of the site's log, must keep theirs. Input needs a sound copy on another node. So does output from before the last
         loss, which may have taken its other copy. Newer output gets no such mercy: it must be on two sites.
         A node that is leaving may be the heir: braid must then not let it go before it has passed its files on.
         Nor does input that is just `moving` here from a draining site need a copy nearby: braid has the one there.
@@ -187,7 +195,8 @@ class Nemesis:
             return True
         if any(set(self.world.nodes(site)) <= set(fault.nodes) for site in self.world.holders):
             return False
-        if fault.verb != "corrupt" and not self.ledger_outlives([*fault.nodes, *self.world.leaving]):
+        losses = [*fault.nodes, *self.world.leaving]
+        if fault.verb != "corrupt" and not (self.ledger_outlives(losses) and self.logs_outlive(losses)):
             return False
         if fault.verb == "rewind" and self.lab.joiners.keys() & set(fault.nodes):
             return False  # It had no disk at time 0.
@@ -313,7 +322,7 @@ class Nemesis:
         staying = [node for node in self.world.nodes() if node not in nodes]
         for node in self.draw.sample(staying, len(staying)):
             has_peer = len(set(self.world.nodes(node.split("/")[0])) - set(nodes)) > 1
-            if has_peer and self.ledger_outlives([node, *nodes]):
+            if has_peer and self.ledger_outlives([node, *nodes]) and self.logs_outlive([node, *nodes]):
                 files = self.dispensable([node, *nodes])
                 if all(may_go for path, may_go in files.items() if path.is_relative_to(self.lab.data(node))):
                     return self.make("wipe node", 2, node)

@@ -279,9 +279,9 @@ class Lab:
         with contextlib.suppress(FileNotFoundError):
             return json.dumps(json.loads((self.data(node) / "ledger" / "seat.json").read_text())["Seat"])
 
-    def votes(self, node):
+    def votes(self, node, group="ledger"):
         try:
-            own = json.loads((self.data(node) / "ledger" / "seat.json").read_text())
+            own = json.loads((self.data(node) / group / "seat.json").read_text())
         except FileNotFoundError:
             return False
         return any(seat["Seat"] == own["Seat"] and not seat["Learner"] for seat in own["Roll"]["Members"] or [])
