@@ -15,6 +15,26 @@ A load is confirmed by its own site, with no word to another. This replaced the 
 | A million loads take 100 MB | 7 KB each | One record for each load |
 | A scan costs twice that of large loads | 20 times, at 6,000 loads | One split, one list and one signature for each load |
 
+## What it gave
+
+These are single runs of `bench/ingest/run.py`, on four cores of a crowded machine, with three sites 200 ms apart. The shippers share those cores. "Before" is 8f4f34e1, which has the quick gains. Every run's answers were exact.
+
+| Command | Figure | Before | After | Target |
+|---|---|---|---|---|
+| `live --seconds 90`: 1,000 shippers | A load's median and slowest 1%, s | 1.33; 2.31 | 0.12; 1.89 | 0.3; 2 |
+| | A job's median, beside its idle 1.05 s | 3.55 | 1.7 | 1.6, which is missed |
+| | The cluster's CPU for a load, ms, and its kB on the links | 90; 8 | 62; 2 | |
+| `peak --sites 3 --shippers 48 --seconds 30` | Loads a second | 31 | 61 | 300 on 32 cores |
+| | CPU for a load in the cluster and in the loader, ms | 57; 25 | 34; 25 | |
+| `dark --shippers 400 --seconds 150` | Failed loads, of 2,878 | [All](ingest-quick-gains.md) | None | None, in 30 minutes |
+| | From the return to the end of a job that waited, s | Over 240 | 9.9 | 10 |
+
+**CPU binds the peak.** At 59 ms for a load, 300 a second need 18 cores. That is a projection: neither 32 cores nor 30 dark minutes were run.
+A node's profile is flat. A fifth of it is its end of the reads of etcd, and the members take 12 ms for each load.
+
+A site with under 20 loads a minute publishes each at once, and the command waits up to 3 s for that unless the site is dark. So such a load still takes two round trips, although it is confirmed before them.
+That keeps a script's next job from first waiting at the gate for a partition that has just been loaded.
+
 ## The design in brief
 
 1. Each site runs a second etcd group, its **log**. Commands, open loads, debts and confirmed loads are there. A load is confirmed when the log has its commit.
@@ -217,17 +237,9 @@ Open jobs with a provisional pin go back to the gate.
 
 **The riskiest assumption is that a plan holds for rows that the planner has not seen.** If it did not, each dark site's return would restart every job.
 So the planner's tests were run with false statistics: each site seemed to have one value in each column and no NULL, and every third table seemed empty (`world.spread` in `plan/world_test.go`).
-All 300 random queries and the 22 of TPC-H gave DuckDB's answers. That does not cover the driver's choice of sites, nor slices. A rule that ever relies on bounds must now leave out tables that have a grant, and parcel 4 should keep that test.
+All 300 random queries and the 22 of TPC-H gave DuckDB's answers. That does not cover the driver's choice of sites, nor slices. A rule that ever relies on bounds must now leave out tables that have a grant.
 
-**A site's log is fast enough.** A cluster of one site has just such a group, and runs the very calls that the log will take. With three nodes on four busy cores:
+**A site's log would be fast enough.** Before anything was built, a cluster of one site and three nodes stood in for it, since that has just such a group. It gave 0.09 s for a load, and 41 loads a second at 59 ms each in the cluster.
+The shippers share their DuckDB children, so a `braid load` from cron costs about 100 ms more than any figure here.
 
-| `bench/ingest/run.py`, with `--sites 1 --nodes 3` | Measured | Target |
-|---|---|---|
-| `live --shippers 333`: a load's median and slowest 1% | 0.09 and 0.16 s | 0.3 and 2 s |
-| A job meanwhile, at the median | 1.5 times its idle 0.27 s. The 0.13 s more would overlap the submission's write at a distance | 1.5 times |
-| `peak --shippers 16` | 41 loads a second, at 59 ms in the cluster and 23 in the loader | 43 at each of seven sites |
-
-So 300 loads a second need 25 of the 32 cores, and **CPU will still bind.** A node spends a seventh of its time on its end of the reads of etcd, and the lead a tenth on judging fates. Parcel 2 should read each record once for each call.
-The shippers share their DuckDB children, so a `braid load` from cron costs about 100 ms more.
-
-**The next riskiest assumption was not tested:** that `voter` can run twice in a node. It has 5,100 lines, and knows of sites, eras and backups throughout. Parcel 1 should show that in its first hour, and the others do not wait for it.
+**The first offers against batches read every batch's list.** A load's CPU grew from 56 to 135 ms within 3,000 loads, until `merged_index.go`. Its first version could end a node ([M3650](bugs/M3650.md)).
