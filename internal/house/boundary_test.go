@@ -24,7 +24,6 @@ var largeTypes = map[string]int{
 	"internal/mesh.Mesh":                113,
 	"internal/plan/bind.block":          74,
 	"internal/plan/split.splitter":      76,
-	"internal/run/driver.attempt":       51,
 	"internal/serve/membership.Manager": 83,
 	"internal/serve/pgwire.session":     63,
 	"internal/serve/service.Service":    150,

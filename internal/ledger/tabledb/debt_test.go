@@ -33,7 +33,7 @@ func (c try) notice() Notice {
 	if c.early {
 		version--
 	}
-	n := Notice{Run: Run{Announcement: LoadID("t", version), LoaderName: c.loader, Appends: c.appends, Replaces: c.replaces}}
+	n := Notice{Run: Run{Announcement: runID("t", moment{version, piece.Position(version)}), LoaderName: c.loader, Appends: c.appends, Replaces: c.replaces}}
 	for _, file := range c.files {
 		words := strings.Split(file, ":")
 		found := FoundFile{Path: xxh3.HashString(words[1]), Stamp: xxh3.HashString(words[3]), Name: words[1]}
