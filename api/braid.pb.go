@@ -3759,8 +3759,10 @@ type Segment struct {
 	// The file has other rows or columns too, so read it with SelectPart.
 	Masked bool `protobuf:"varint,3,opt,name=masked,proto3" json:"masked,omitempty"`
 	// The rows of these partitions are left out or, with only, those of all others.
-	Partitions    []string `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Only          bool     `protobuf:"varint,5,opt,name=only,proto3" json:"only,omitempty"`
+	Partitions []string `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Only       bool     `protobuf:"varint,5,opt,name=only,proto3" json:"only,omitempty"`
+	// So many of its rows had been deleted one by one in this version of the table.
+	Deleted       int64 `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3828,6 +3830,13 @@ func (x *Segment) GetOnly() bool {
 		return x.Only
 	}
 	return false
+}
+
+func (x *Segment) GetDeleted() int64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return 0
 }
 
 type ReadPartRequest struct {
@@ -10558,7 +10567,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05sites\x18\x03 \x03(\tR\x05sites\x12,\n" +
-	"\asegment\x18\xb4\x01 \x01(\v2\x11.braid.v1.SegmentR\asegment\"}\n" +
+	"\asegment\x18\xb4\x01 \x01(\v2\x11.braid.v1.SegmentR\asegment\"\x97\x01\n" +
 	"\aSegment\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x12\x16\n" +
@@ -10566,7 +10575,8 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\tR\n" +
 	"partitions\x12\x12\n" +
-	"\x04only\x18\x05 \x01(\bR\x04only\"Q\n" +
+	"\x04only\x18\x05 \x01(\bR\x04only\x12\x18\n" +
+	"\adeleted\x18\x06 \x01(\x03R\adeleted\"Q\n" +
 	"\x0fReadPartRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x12\x16\n" +

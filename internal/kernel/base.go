@@ -169,7 +169,7 @@ func (m *baseMaker) slicedRows(i int, paths []string, run piece.StoredRun, f for
 			return nil, "", err
 		}
 	}
-	rows, err := m.readCopy(paths, run.Stored, run.Mask, side.Scan.Columns)
+	rows, err := m.readCopy(paths, run.Stored, run.Masks, side.Scan)
 	if err != nil {
 		return nil, "", err
 	}

@@ -1,14 +1,18 @@
 package kernel
 
-// This file finds the partitions and bounds of a part that is to be a segment of a SQL table, and reads such a part through its mask.
+// This file finds the partitions and bounds of a part that is to be a segment of a SQL table, and the rows that it deletes.
 
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"braid/internal/base/piece"
-	"braid/internal/base/sqltext"
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
 )
 
 // A CensusRequest says what to find out about a part.
@@ -19,6 +23,8 @@ type CensusRequest struct {
 	Bounded []piece.Column
 	// Marked says that the part has piece.MarkerColumn and piece.ChangedColumn.
 	Marked bool
+	// Deletes says that it has piece.DeadColumn and piece.DeadPartitionColumn too. OnlyDeletes asks for nothing but their bitmaps.
+	Deletes, OnlyDeletes bool
 }
 
 // mostBounded keeps a wide table's segments small in the ledger.
@@ -45,6 +51,11 @@ func takeCensus(e *engine, req *census) (c piece.Census, err error) {
 	paths, err := e.admit([]string{req.Path})
 	if err != nil {
 		return c, err
+	}
+	if req.Deletes {
+		if c.Deletes, err = (deadReader{e}).read(paths, !req.OnlyDeletes); err != nil || req.OnlyDeletes {
+			return c, err
+		}
 	}
 	bounded := withBounds(req.Bounded)
 	whole, err := clerk{db: e.db}.measure(paths[0], bounded[:min(len(bounded), mostBounded)], nil)
@@ -73,15 +84,52 @@ func takeCensus(e *engine, req *census) (c piece.Census, err error) {
 	return c, err
 }
 
-// masked is a query for the rows that a mask leaves of those that read gives.
-func masked(mask *piece.Mask, columns []piece.Column, read func([]piece.Column) string) string {
-	if mask == nil {
-		return read(columns)
+// A deadReader finds the rows that a part deletes.
+type deadReader struct{ *engine }
+
+// read gives their bitmaps. It may also count them by partition.
+func (e deadReader) read(part []string, counted bool) (all []piece.DeadRows, _ error) {
+	dead := readParquet(part, []piece.Column{{Name: piece.DeadColumn, Type: "BIGINT"}, {Name: piece.DeadPartitionColumn, Type: "VARCHAR"}}) +
+		" WHERE " + piece.DeadColumn + " IS NOT NULL"
+	bitmaps, err := e.bitmapsOf("SELECT " + piece.DeadColumn + " " + dead + " ORDER BY 1")
+	if err != nil {
+		return nil, err
 	}
-	condition, needed := mask.Condition()
-	needed = slices.DeleteFunc(needed, func(c piece.Column) bool {
-		return slices.ContainsFunc(columns, func(other piece.Column) bool { return sqltext.SameName(c.Name, other.Name) })
+	var counts [][]string
+	if counted {
+		counts, err = e.db.Select(fmt.Sprintf("SELECT %s >> %d, %s, count(*) %s GROUP BY 1, 2 ORDER BY 1, 2", piece.DeadColumn, piece.RowBits, piece.DeadPartitionColumn, dead))
+	}
+	for _, place := range slices.Sorted(maps.Keys(bitmaps)) {
+		d, rows := piece.DeadRows{Place: place}, int64(0)
+		for ; len(counts) > 0 && number(counts[0][0]) == int64(place); counts = counts[1:] {
+			d.Partitions, rows = append(d.Partitions, piece.PartitionCount{Name: counts[0][1], Rows: number(counts[0][2])}), rows+number(counts[0][2])
+		}
+		if counted && err == nil && rows != int64(bitmaps[place].GetCardinality()) {
+			return nil, errorf(Query, "a bug in braid: the statement changes a row twice")
+		}
+		bitmaps[place].RunOptimize()
+		d.Bitmap, _ = bitmaps[place].ToBytes() // it writes to memory
+		all = append(all, d)
+	}
+	return all, err
+}
+
+// bitmapsOf gathers the values of piece.RowColumn that a query gives, by their places.
+func (e deadReader) bitmapsOf(query string) (map[int]*roaring.Bitmap, error) {
+	types, err := e.db.Types([]string{"BIGINT"})
+	if err != nil {
+		return nil, err
+	}
+	bitmaps, block := map[int]*roaring.Bitmap{}, lane.NewBlock(duck.Kinds(types...))
+	return bitmaps, (&scope{engine: e.engine}).stream(query, types, block, func() error {
+		defer block.Reset()
+		for _, row := range block.Lanes[1].Ints[:block.Rows] { // the first lane marks NULLs
+			place := int(row >> piece.RowBits)
+			if bitmaps[place] == nil {
+				bitmaps[place] = roaring.New()
+			}
+			bitmaps[place].Add(uint32(row))
+		}
+		return nil
 	})
-	names := join(columns, func(_ int, c piece.Column) string { return sqltext.Name(c.Name) })
-	return fmt.Sprintf("FROM (SELECT %s %s WHERE %s)", names, read(slices.Concat(columns, needed)), condition)
 }

@@ -84,7 +84,8 @@ func readFixed(paths []string, columns []piece.Column, fixed map[string]string) 
 }
 
 // scan is a query for the rows of a task's splits and plain files.
-func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
+func (e *engine) scan(t *Task, scan *piece.Scan) (string, error) {
+	columns := scan.Columns
 	splits, err := e.admit(t.Inputs)
 	nulls := map[string]string{}
 	for _, column := range t.Hidden {
@@ -96,7 +97,11 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 	e.reads.begin(splits)
 	var reads, alike []string
 	if len(splits) > 0 || len(t.Plain) == 0 {
-		reads = append(reads, masked(t.Mask, columns, func(columns []piece.Column) string { return e.readFields(splits, columns, nulls) }))
+		rows, err := maskedFiles{e, splits, t.Masks, scan.Numbered}.read(columns, nulls)
+		if err != nil {
+			return "", err
+		}
+		reads = append(reads, rows)
 	}
 	ofTables, err := e.readTableFiles(t.Plain, columns)
 	if err != nil {
@@ -132,7 +137,10 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 //
 // A VARIANT is always read whole, since DuckDB would skip rows by wrong bounds of its fields.
 func (e *engine) readFields(paths []string, columns []piece.Column, fixed map[string]string) string {
-	rows := readFixed(paths, columns, fixed)
+	return wholeWhereNeeded(e.db, readFixed(paths, columns, fixed), paths, columns)
+}
+
+func wholeWhereNeeded(db *duck.DB, rows string, paths []string, columns []piece.Column) string {
 	alike := slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool {
 		return !strings.Contains(c.Type, "STRUCT(") || sqltext.Has(c.Type, "VARIANT")
 	})
@@ -143,7 +151,7 @@ func (e *engine) readFields(paths []string, columns []piece.Column, fixed map[st
 		}
 	}
 	for i := 0; i < len(paths) && len(alike) > 0; i++ {
-		own, _ := described(e.db.Script("DESCRIBE " + ownRows(paths[i]))) // if that fails, so will the query
+		own, _ := described(db.Script("DESCRIBE " + ownRows(paths[i]))) // if that fails, so will the query
 		alike = slices.DeleteFunc(alike, func(c piece.Column) bool {
 			j := find(own, c.Name)
 			differs := j < 0 || own[j].Type != c.Type

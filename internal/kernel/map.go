@@ -110,7 +110,7 @@ func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {
 	if t.Stored != nil {
 		scan = e.scanCopy
 	}
-	rows, err := scan(t, side.Scan.Columns)
+	rows, err := scan(t, side.Scan)
 	s.define("input", rows)
 	return s, err
 }

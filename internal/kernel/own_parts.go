@@ -30,17 +30,18 @@ func partLanes(paths []string, columns []piece.Column, condition string) string 
 }
 
 // scanCopy is scan for a Map whose inputs are parts of a copy.
-func (e *engine) scanCopy(t *Task, columns []piece.Column) (string, error) {
+func (e *engine) scanCopy(t *Task, scan *piece.Scan) (string, error) {
 	parts, err := e.admit(t.Inputs)
 	if err != nil {
 		return "", err
 	}
 	e.reads.begin(parts)
-	return e.readCopy(parts, t.Stored, t.Mask, columns)
+	return e.readCopy(parts, t.Stored, t.Masks, scan)
 }
 
 // readCopy is a query for a scan's columns, from admitted parts that hold its table's rows under other names.
-func (e *engine) readCopy(parts []string, names piece.Stored, mask *piece.Mask, columns []piece.Column) (string, error) {
+func (e *engine) readCopy(parts []string, names piece.Stored, masks piece.Masks, scan *piece.Scan) (string, error) {
+	columns := scan.Columns
 	if len(names) != len(columns) {
 		return "", errorf(Input, "a copy names %d columns for a scan of %d", len(names), len(columns))
 	}
@@ -52,8 +53,8 @@ func (e *engine) readCopy(parts []string, names piece.Stored, mask *piece.Mask, 
 		}
 		return value + " AS " + sqltext.Name(c.Name)
 	})
-	rows := masked(mask, stored, func(columns []piece.Column) string { return e.readFields(parts, columns, nil) })
-	return "SELECT " + renamed + " FROM (" + rows + ")", nil
+	rows, err := maskedFiles{e, parts, masks, scan.Numbered}.read(stored, nil)
+	return "SELECT " + renamed + " FROM (" + rows + ")", err
 }
 
 // sliceRows is a query for streamKeyed, with at least those rows of some slices' parts whose keys lie in the range.

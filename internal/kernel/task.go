@@ -51,8 +51,8 @@ type Task struct {
 	Plain []Plain
 	// Hidden names, in lower case, the columns that such a Map reads as NULL from its Inputs.
 	Hidden []string
-	// Mask says which rows of those it leaves out.
-	Mask *piece.Mask
+	// Masks says which rows of those it leaves out.
+	Masks piece.Masks
 	// Stored is set if a Map's Inputs are parts of a copy of its table.
 	Stored piece.Stored
 	// Wholes are the paths of all parts of each stage that the SQL reads whole.

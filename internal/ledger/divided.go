@@ -5,8 +5,10 @@ package ledger
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/tabledb"
@@ -36,30 +38,24 @@ func (c Copies) PartsOf(ctx context.Context, attempt piece.Owner) ([]piece.Part,
 	return manifest.Parts, err
 }
 
-// UnitOfPart is the unit that is one file of an output.
-func UnitOfPart(attempt piece.Owner, file piece.File) piece.Unit {
-	return piece.Unit{Load: attempt, Partition: file.Hash.String()}
+// UnitOfPart is the unit that is one part of an output.
+func UnitOfPart(part piece.Split) piece.Unit {
+	return piece.Unit{Load: part.Owner, Partition: strconv.Itoa(part.Part)}
 }
 
-// WithoutParts is DivideLoads for the loads of an output or a SQL table, and gives those that are left. Two parts with the same rows
-// are one file, so a unit takes away one part each time that it is given. It refuses a unit that has no part left to take.
+// WithoutParts is DivideLoads for the loads of an output or a SQL table, and gives those that are left. It refuses a unit that they lack.
 func WithoutParts(loads []tabledb.Load, units []piece.Unit) (rest []tabledb.Load, _ error) {
 	if len(units) == 0 {
 		return loads, nil
 	}
-	given, found := map[piece.Unit]int{}, 0
+	given, found := map[piece.Unit]bool{}, 0
 	for _, unit := range units {
-		given[unit]++
+		given[unit] = true
 	}
 	for _, load := range loads {
-		load.Parts = slices.DeleteFunc(slices.Clone(load.Parts), func(part piece.Split) bool {
-			unit := UnitOfPart(part.Owner, part.File)
-			taken := given[unit] > 0
-			if taken {
-				given[unit], found = given[unit]-1, found+1
-			}
-			return taken
-		})
+		all := len(load.Parts)
+		load.Parts = tabledb.Except(load.Parts, func(part piece.Split) bool { return given[UnitOfPart(part)] })
+		found += all - len(load.Parts)
 		if len(load.Parts) > 0 {
 			rest = append(rest, load)
 		}
@@ -68,4 +64,23 @@ func WithoutParts(loads []tabledb.Load, units []piece.Unit) (rest []tabledb.Load
 		return nil, fmt.Errorf("%w: it has %d of their %d parts", ErrUnits, found, len(units))
 	}
 	return rest, nil
+}
+
+// ByRow gives an output's parts with the ranges of piece.RowColumn that its pinned files have. So any table is a copy of itself by that column.
+func ByRow(parts []piece.Part, files []piece.Split) []piece.Part {
+	key := func(place int) piece.Key { // as the kernel writes that of its first row
+		return append(binary.BigEndian.AppendUint64([]byte{1}, 1<<63|uint64(place)<<piece.RowBits), 2)
+	}
+	files = slices.SortedFunc(slices.Values(files), func(a, b piece.Split) int { return a.Part - b.Part })
+	parts = slices.Clone(parts)
+	for i, edge := 0, 0; i < len(parts); i++ {
+		if len(files) > 0 {
+			edge = files[0].Place
+		}
+		if parts[i].Range.From = key(edge); len(files) > 0 && files[0].Part == i {
+			files, edge = files[1:], edge+1
+		}
+		parts[i].Range.Before = key(edge)
+	}
+	return parts
 }

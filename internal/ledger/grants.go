@@ -132,7 +132,7 @@ func (s *TableSnapshot) Shows(attempt piece.Owner, part int, mask *piece.Mask) b
 			return false
 		}
 		due := segment.mask(s.PartitionBy).OrNil()
-		return due == nil || mask != nil && mask.Only == due.Only && slices.Equal(mask.Partitions, due.Partitions)
+		return due == nil || mask != nil && mask.Only == due.Only && mask.Deleted == due.Deleted && slices.Equal(mask.Partitions, due.Partitions)
 	})
 }
 

@@ -52,11 +52,11 @@ func (l *Ledger) catalogTable(ctx context.Context, pin tabledb.Pin, catalog cata
 		return tabledb.Table{}, err
 	}
 	table := tabledb.Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), Reading: r}
-	readAt := r.Chooser()
-	for _, part := range m.Parts {
-		if part.Rows > 0 {
-			split := piece.Split{File: part.File, Rows: part.Rows, Owner: r.Attempt, DividedBy: m.DividedBy}
-			table.Loads = tabledb.AddPart(table.Loads, readAt(part), split, part.Rows, part.Size)
+	readAt, place := r.Chooser(), 0
+	for i, part := range m.Parts {
+		if part.Rows > 0 { // these are the first segments of a SQL table, once it has a log
+			split := piece.Split{File: part.File, Rows: part.Rows, Owner: r.Attempt, Part: i, Place: place, DividedBy: m.DividedBy}
+			table.Loads, place = tabledb.AddPart(table.Loads, readAt(part), split, part.Rows, part.Size), place+1
 		}
 	}
 	return table, nil

@@ -5,6 +5,7 @@ package ledger
 // A table that has been written to, or is partitioned, has a log with one commit for each statement. A commit adds the parts of its
 // job's output as segments, and names the partitions whose earlier rows it replaces. So a write is as large as its own change, however
 // large the table is. A part may have rows of many partitions. If some of those are replaced the file stays, and readers mask them.
+// They also mask the rows that a later commit has deleted one by one (segment_deletes.go).
 //
 // See journal/segments.md.
 
@@ -49,7 +50,13 @@ type Edit struct {
 	Replaces []string `cbor:"2,keyasint,omitempty"`
 	// Absorbs lists the segments whose rows a compaction has moved into its own.
 	Absorbs []SegmentID `cbor:"3,keyasint,omitempty"`
+	// Deletes takes single rows out of earlier segments, and DeletesIn names those rows' partitions.
+	Deletes   []Deletion `cbor:"4,keyasint,omitempty"`
+	DeletesIn []string   `cbor:"5,keyasint,omitempty"`
 }
+
+// takesFrom selects the partitions that lose any rows.
+func (e Edit) takesFrom() []string { return slices.Concat(e.Replaces, e.DeletesIn) }
 
 // A commit is one record of a table's log. Its number is the version of the table that it makes.
 type commit struct {
@@ -63,14 +70,16 @@ type commit struct {
 	number int64
 }
 
-// A LiveSegment is a segment as one version of its table has it. Its Partitions are only those that have not been replaced.
+// A LiveSegment is a segment as one version of its table has it. Its Partitions count only the rows that are still in the table.
 type LiveSegment struct {
 	Segment
 	ID      SegmentID
 	Attempt piece.Owner
-	// Replaced names the file's other partitions.
+	// Replaced names the file's partitions that have been overwritten.
 	Replaced []string
-	marked   bool
+	// Vectors have its deleted rows, the oldest first.
+	Vectors []piece.Vector
+	marked  bool
 }
 
 // Rows counts those that are in the table.
@@ -88,7 +97,10 @@ func (s LiveSegment) Bytes() int64 {
 
 // mask names whichever partitions are fewer.
 func (s LiveSegment) mask(by []piece.Column) piece.Mask {
-	m := piece.Mask{Markers: s.marked}
+	m := piece.Mask{Markers: s.marked, Vectors: s.Vectors}
+	for _, v := range s.Vectors {
+		m.Deleted += v.Rows
+	}
 	if len(s.Replaced) > len(s.Partitions) {
 		m.By, m.Only = by, true
 		for _, p := range s.Partitions {
@@ -103,22 +115,25 @@ func (s LiveSegment) mask(by []piece.Column) piece.Mask {
 // replay gives the segments of a version, the oldest first. It also gives the commits without which others would come back.
 func replay(commits []commit, version int64) (live []LiveSegment, hiding map[int64]bool) {
 	hiding = map[int64]bool{}
-	absorbed, replaced := map[SegmentID]int64{}, selectors{}
+	absorbed, replaced, deleted := map[SegmentID]int64{}, selectors{}, deletionsUpTo(commits, version)
 	for _, c := range slices.Backward(commits) {
 		if c.number > version {
 			continue
 		}
 		for _, added := range slices.Backward(c.Edit.Adds) {
 			s := LiveSegment{Segment: added, ID: SegmentID{c.number, added.Part}, Attempt: c.Attempt, marked: c.Mode == Rewrite}
+			for _, d := range deleted[s.ID] { // even an absorbed segment may still be downloaded
+				s.Vectors, hiding[d.by.number] = append(s.Vectors, d.vector()), true
+			}
 			if by := absorbed[s.ID]; by != 0 {
 				hiding[by] = true
 				continue
 			}
 			s.Partitions = nil
-			for _, p := range added.Partitions {
+			for _, p := range withoutDeleted(added.Partitions, deleted[s.ID]) {
 				if by := replaced.newest(p.Name); by != 0 {
 					s.Replaced, hiding[by] = append(s.Replaced, p.Name), true
-				} else {
+				} else if p.Rows > 0 {
 					s.Partitions = append(s.Partitions, p)
 				}
 			}

@@ -3,7 +3,7 @@ package ledger
 // This file is rule 6 for the files of a table that has a log.
 //
 // A version is held while it is the latest of a table that is defined or that an open job has as an input, and while an open job has
-// pinned it or will check its write against it. An output is dropped only if no such version has one of its segments. Its commit stays
+// pinned it or will check its write against it. An output is dropped only if no such version has one of its segments or vectors. Its commit stays
 // for as long as it hides rows of an output that is still there. Either write guards pinnedKey and writes trimmedKey, and a pin
 // does the reverse, so neither can miss the other. The creator's record stays as long as the log, since inputs name the table by it.
 
@@ -50,8 +50,9 @@ func (g tableLog) needs(defined bool, open []Job) needs {
 	}
 	for version := range held {
 		live, hiding := g.at(version)
-		for _, segment := range live {
-			n.files[segment.ID.Commit] = true
+		owners := neededFor(live...)
+		for _, c := range g.commits {
+			n.files[c.number] = n.files[c.number] || owners[c.Attempt]
 		}
 		if len(live) == 0 { // see Blank
 			n.files[version] = true
@@ -129,7 +130,9 @@ func releaseCommit(t *txn, j Job, g tableLog, c commit) (dropped string, _ error
 	case n.defined:
 		dropped = movedOn
 	}
-	t.Put(commitKey(g.table, c.number), commit{Mode: c.Mode, Edit: &Edit{Replaces: c.Edit.Replaces, Absorbs: c.Edit.Absorbs}})
+	left := *c.Edit
+	left.Adds, left.Deletes = nil, tabledb.Except(left.Deletes, func(d Deletion) bool { _, isKept := g.segment(d.Segment); return !isKept })
+	t.Put(commitKey(g.table, c.number), commit{Mode: c.Mode, Edit: &left})
 	if j.ID != g.table {
 		return dropped, t.refuseIfRead(j)
 	}
@@ -197,12 +200,15 @@ func (s Segments) Released(ctx context.Context, kept []Job) (map[tabledb.JobID]b
 	})
 }
 
-// absorbed has the commits of which a compaction has taken a segment.
+// absorbed has the commits of which a compaction has taken a segment, or the segment of a vector.
 func (g tableLog) absorbed() map[int64]bool {
-	commits := map[int64]bool{}
+	commits, deleted := map[int64]bool{}, deletionsUpTo(g.commits, g.Version)
 	for _, c := range g.commits {
 		for _, id := range c.Edit.Absorbs {
 			commits[id.Commit] = true
+			for _, d := range deleted[id] {
+				commits[d.by.number] = commits[d.by.number] || d.Bitmap == nil
+			}
 		}
 	}
 	return commits

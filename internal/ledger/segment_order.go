@@ -47,7 +47,7 @@ type storedScan struct {
 }
 
 func (e Edit) writeSet(seq int64) writeSet {
-	return writeSet{Seq: seq, Added: abridged(e.partitionsAdded()), Replaced: abridged(e.Replaces)}
+	return writeSet{Seq: seq, Added: abridged(e.partitionsAdded()), Replaced: abridged(e.takesFrom())}
 }
 
 func (w Written) writeSetOf(ctx context.Context, j Job) (writeSet, error) {
@@ -157,7 +157,7 @@ func (h logHead) writesAfter(t *txn, seq int64) ([]writeSet, error) {
 // isOvertaken reports whether a job's edit must not follow those of later statements. An insert that has been open all along is concurrent
 // with those, and may follow any. One that had ended is not: its rows would come after the statement that was meant to take them out.
 func (h logHead) isOvertaken(t *txn, j Job, w Written) (bool, error) {
-	if max(h.Seq, h.Order.Last) <= j.Seq || len(w.Replaces) == 0 && !j.Reopened {
+	if max(h.Seq, h.Order.Last) <= j.Seq || len(w.takesFrom()) == 0 && !j.Reopened {
 		return false, nil
 	}
 	later, err := h.writesAfter(t, j.Seq)
@@ -179,7 +179,7 @@ func (h logHead) isOvertaken(t *txn, j Job, w Written) (bool, error) {
 			return err == nil, err
 		}
 	}
-	return selectorsMeet(added, w.Replaces) || selectorsMeet(replaced, own), nil
+	return selectorsMeet(added, w.takesFrom()) || selectorsMeet(replaced, own), nil
 }
 
 // selectorsMeet reports whether one of each list could select the same partition, as they can if they agree in all the columns that both name.

@@ -20,6 +20,8 @@ import (
 // Written is what a driver has found in the output of a job that HasSegments.
 type Written struct {
 	Edit
+	// Dead becomes the edit's Deletes.
+	Dead []Deleted
 	// Changed is for Output.Changed.
 	Changed int64
 	// Filters gives those of the job's scans of its own table. It is called only if another statement has come between.
@@ -81,7 +83,16 @@ func (s Segments) Publish(ctx context.Context, j Job, m piece.Manifest, finalSta
 			return Job{}, err
 		}
 	}
-	if w.own, err = stageCommit(ctx, s.l, j.Attempt, mode, written.Edit); err != nil {
+	if len(w.Dead) > 0 {
+		numbered, err := s.numberedBy(ctx, j, w.first)
+		if err == nil {
+			w.Edit, err = numbered.withDeletes(w.Edit, w.Dead)
+		}
+		if err != nil {
+			return Job{}, err
+		}
+	}
+	if w.own, err = stageCommit(ctx, s.l, j.Attempt, mode, w.Edit); err != nil {
 		return Job{}, err
 	}
 	return publish(ctx, s.l, j.Attempt, j.Epoch, m, finalStatus, w, undelayed)
@@ -106,7 +117,7 @@ func (s Segments) stageFirst(ctx context.Context, table tabledb.JobID) (*stagedC
 	var edit Edit
 	for i, part := range m.Parts {
 		if part.Rows > 0 {
-			edit.Adds = append(edit.Adds, Segment{Part: i, File: part.File, FileRows: part.Rows, Partitions: []PartitionRows{{Rows: part.Rows}}})
+			edit.Adds = append(edit.Adds, Segment{Part: i, File: part.File, FileRows: part.Rows, Partitions: []PartitionRows{{Rows: part.Rows}}, DividedBy: m.DividedBy})
 		}
 	}
 	first, err := stageCommit(ctx, s.l, creator.Attempt, Append, edit)
@@ -188,10 +199,17 @@ func (w *tableWrite) apply(t *txn, j *Job) (reason string, err error) {
 		j.Lineage = j.Lineage.alsoFrom(g.Lineage.Sources) // the reason may name a partition that came from any of them
 		return reason, err
 	}
+	if j.Does(Compact) {
+		if busy, err := g.mayYetDelete(t, w.Absorbs); busy || err != nil {
+			return "a statement may be changing the rows that it was compacting", err
+		}
+	} else if g.hasMoved(w.Edit) {
+		return fmt.Sprintf("rows of table %s that the statement changes have meanwhile been moved", key), nil
+	}
 	if reason, err := g.keepOrder(t, *j, w.Written); reason != "" || err != nil {
 		return reason, err
 	}
-	if len(w.Adds)+len(w.Replaces)+len(w.Absorbs)+len(j.Partial) > 0 {
+	if len(w.Adds)+len(w.takesFrom())+len(w.Absorbs)+len(j.Partial) > 0 {
 		g.Partial = g.Partial.after(*j, w.Edit)
 		g = w.own.appendTo(t, g)
 		if j.Output.Commit, j.Output.Changed = g.Version, w.Changed; j.Writes.Mode != Compact {
@@ -240,7 +258,7 @@ func (w *tableWrite) conflict(ctx context.Context, j Job, g tableLog) (reason st
 	}
 	changed, verb := g.changedSince(j.BaseVersion, before), "rewrites"
 	var own selectors
-	own.add(g.Version, w.Replaces)
+	own.add(g.Version, w.takesFrom())
 	at := slices.IndexFunc(changed, func(name string) bool { return own.newest(name) != 0 })
 	if at < 0 && len(changed) > 0 && j.versionRead(g.table) != 0 {
 		filters, err := w.Filters(ctx)
@@ -280,7 +298,7 @@ func (g tableLog) changedSince(version int64, before []LiveSegment) []string {
 		if c.number <= version || c.Mode == Compact {
 			continue
 		}
-		replaced.add(c.number, c.Edit.Replaces)
+		replaced.add(c.number, c.Edit.takesFrom())
 		for _, name := range c.Edit.partitionsAdded() {
 			changed[name] = true
 		}

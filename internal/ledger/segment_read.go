@@ -105,24 +105,31 @@ type SegmentPart struct {
 type Located struct {
 	*TableSnapshot
 	Parts []SegmentPart
-	// Jobs have written them.
+	// Jobs have written them, or hold their vectors.
 	Jobs []Job
 }
 
 // Locate finds the holders of the segments at some places, which are in order. It gives ErrChanged if one has been dropped since it was read.
 func (s Segments) Locate(ctx context.Context, snapshot *TableSnapshot, places []int) (located Located, err error) {
-	var attempts []piece.Owner
+	var segments []LiveSegment
 	for _, i := range places {
-		attempts = append(attempts, snapshot.Segments[i].Attempt)
+		segments = append(segments, snapshot.Segments[i])
+	}
+	var attempts []piece.Owner
+	owners := neededFor(segments...)
+	for _, c := range snapshot.log.commits {
+		if owners[c.Attempt] {
+			attempts = append(attempts, c.Attempt)
+		}
 	}
 	from := s.l.Local()
 	from.Store.Floor = snapshot.readAt
-	if located.Jobs, err = readKept(ctx, from, slices.Compact(attempts)); err != nil {
+	if located.Jobs, err = readKept(ctx, from, attempts); err != nil {
 		return located, err
 	}
 	for _, j := range located.Jobs {
 		var holders []Holders
-		if len(j.Output.Spread) != 1 { // which is rare in the small outputs, of which a table has most
+		if len(j.Output.Spread) != 1 && len(places) > 0 && snapshot.Segments[places[0]].Attempt == j.Attempt { // which is rare in the small outputs, of which a table has most
 			catalog, _, err := from.catalogOf(ctx, j)
 			if err != nil {
 				return located, err
@@ -209,17 +216,20 @@ func (s *TableSnapshot) pinned(name string, pin *tabledb.SegmentPin) tabledb.Tab
 		for _, i := range pin.Places(site) {
 			segment := s.Segments[i]
 			table.Loads = tabledb.AddPart(table.Loads, site, piece.Split{
-				File: segment.File, Rows: segment.FileRows, Stats: segment.Bounds, Owner: segment.Attempt,
+				File: segment.File, Rows: segment.FileRows, Stats: segment.Bounds, Owner: segment.Attempt, Part: segment.Part, Place: i,
 				Mask: segment.mask(s.PartitionBy).OrNil(), DividedBy: segment.DividedBy,
 			}, segment.Rows(), segment.Bytes())
 		}
 	}
+	isMeasured := s.areMeasured(pin.AllPlaces())
 	for at := range table.Loads {
 		load := &table.Loads[at]
 		for _, part := range load.Parts {
 			load.Splits.Rows += part.Rows
 		}
-		load.Stats = splitlist.Merge(s.Columns, load.Parts)
+		if isMeasured {
+			load.Stats = statsOf(s.Columns, load.Parts)
+		}
 		// Every lead must skip the same files, and a residency rule may take any bounds away but those of the partition's columns.
 		for i, part := range load.Parts {
 			load.Parts[i].Stats = tabledb.Except(part.Stats, func(stats piece.Stats) bool { return !isAmong(s.PartitionBy, stats.Column) })
@@ -228,6 +238,35 @@ func (s *TableSnapshot) pinned(name string, pin *tabledb.SegmentPin) tabledb.Tab
 		slices.SortStableFunc(load.Parts, func(a, b piece.Split) int { return a.Mask.Compare(b.Mask) })
 	}
 	return table
+}
+
+// areMeasured reports whether most rows of some segments have statistics. If not, the planner would take those of a few changed rows for the table's.
+func (s *TableSnapshot) areMeasured(places []int) bool {
+	var with, without int64
+	for _, i := range places {
+		if segment := s.Segments[i]; len(segment.Bounds) > 0 {
+			with += segment.Rows()
+		} else {
+			without += segment.Rows()
+		}
+	}
+	return with >= without
+}
+
+// statsOf sums up segments, which have no sketches. The less each repeats a column's values, the fewer of them they are taken to share.
+func statsOf(columns []piece.Column, segments []piece.Split) []piece.Stats {
+	apart, rows := map[string]float64{}, 1.0
+	for _, segment := range segments {
+		rows += float64(segment.Rows)
+		for _, stats := range segment.Stats {
+			apart[stats.Column] += float64(stats.Distinct)
+		}
+	}
+	merged := splitlist.Merge(columns, segments)
+	for i, stats := range merged {
+		merged[i].Distinct = max(stats.Distinct, int64(apart[stats.Column]*min(1, apart[stats.Column]/rows)))
+	}
+	return merged
 }
 
 // snapshotOf gives ErrNotFound for a version that is no longer whole.
@@ -251,12 +290,7 @@ func (s Segments) LocatePinned(ctx context.Context, pin *tabledb.SegmentPin) (Lo
 	if err != nil {
 		return Located{}, err
 	}
-	var places []int
-	for site := range pin.Runs {
-		places = append(places, pin.Places(site)...)
-	}
-	slices.Sort(places)
-	return s.Locate(ctx, snapshot, places)
+	return s.Locate(ctx, snapshot, pin.AllPlaces())
 }
 
 // pinOutput adds what pins an output or a SQL table to a job's write, or gives ErrChanged.
@@ -330,18 +364,20 @@ func (s *TableSnapshot) LastWrite() int64 {
 	return s.log.Changed
 }
 
-// FormOf gives the columns of the table that has a job's output as segments, and the mask of one in which nothing has been replaced.
-func (s Segments) FormOf(ctx context.Context, id tabledb.JobID) (columns []piece.Column, mask piece.Mask, err error) {
+// FormOf gives the columns of the table that has a job's part as a segment, and the part's mask when so many of its rows had been
+// deleted. That mask leaves out no partitions.
+func (s Segments) FormOf(ctx context.Context, id tabledb.JobID, part int, deleted int64) (columns []piece.Column, mask piece.Mask, err error) {
 	columns, err = view(ctx, s.l, func(t *txn) ([]piece.Column, error) {
 		j, err := t.job(id)
 		if err != nil {
 			return nil, err
 		}
-		head, err := readLogHead(t, j.TableID())
-		if mask = (piece.Mask{Markers: j.Does(Rewrite), By: head.PartitionBy}); head.Version == 0 && err == nil {
-			err = fmt.Errorf("the table of job %s: %w", id, core.ErrNotFound)
+		g, err := readLog(t, j.TableID())
+		vectors, found := g.vectorsOf(j.Attempt, part, deleted)
+		if mask = (piece.Mask{Markers: j.Does(Rewrite), By: g.PartitionBy, Deleted: deleted, Vectors: vectors}); err == nil && (!g.exists() || !found) {
+			err = fmt.Errorf("that version of the table of job %s: %w", id, core.ErrNotFound)
 		}
-		return head.Columns, err
+		return g.Columns, err
 	})
 	return columns, mask, err
 }

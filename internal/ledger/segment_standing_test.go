@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
 )
@@ -15,7 +16,7 @@ func (d daily) run(sql string, w *ledger.Write, written ledger.Written, without 
 	j := ok(d.Submit(d.ctx, ledger.Spec{RequestID: rand.Text(), SQL: sql, Writes: w, AllowPartial: without != nil}, "a", nil, false))
 	m := dailyManifest()
 	if w.Mode == ledger.Rewrite { // which has two more columns
-		m.Columns = slices.Concat(m.Columns, m.Columns)
+		m.Columns = append(slices.Clip(m.Columns), piece.Column{Name: piece.MarkerColumn}, piece.Column{Name: piece.ChangedColumn})
 	}
 	j = ok(d.segments().Publish(d.ctx, ok(d.Pin(d.ctx, j.Attempt, j.Epoch, nil, without...)), m, nil, written))
 	d.same(j.State, ledger.Finished)

@@ -4,6 +4,8 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -23,7 +25,7 @@ const (
 	OverwriteGiven WriteMode = "overwrite given"
 	// OverwriteNamed replaces the partitions that Write.Named selects, even if the output has no rows.
 	OverwriteNamed WriteMode = "overwrite named"
-	// Rewrite is for DELETE, UPDATE and MERGE. The output has two more columns, piece.MarkerColumn and piece.ChangedColumn.
+	// Rewrite is for DELETE, UPDATE and MERGE. The output has more columns than the table, from piece.MarkerColumn on.
 	Rewrite WriteMode = "rewrite"
 	// Compact replaces Write.Segments by their own rows. No user's statement ever fails because of it.
 	Compact WriteMode = "compact"
@@ -139,22 +141,38 @@ func (s Spec) HasSegments() bool { return s.Writes != nil || len(s.PartitionBy()
 // Does reports whether the job writes to a table in this mode.
 func (s Spec) Does(mode WriteMode) bool { return s.Writes != nil && s.Writes.Mode == mode }
 
-// TableColumns leaves the two that only a rewrite has out of the columns of the job's output.
+// TableColumns leaves those that only a rewrite has out of the columns of the job's output.
 func (s Spec) TableColumns(output []piece.Column) []piece.Column {
-	if s.Does(Rewrite) {
-		return output[:max(0, len(output)-2)]
+	if i := slices.IndexFunc(output, func(c piece.Column) bool { return c.Name == piece.MarkerColumn }); i >= 0 && s.Does(Rewrite) {
+		return output[:i]
 	}
 	return output
 }
 
-// Compaction describes a job that writes the rows of some of a table's segments again, in the order of their partitions.
-func (s *TableSnapshot) Compaction(d Definition, segments []SegmentID) Spec {
+// Target gives the name by which the job's query reads the table that it writes to, or else nothing.
+func (s Spec) Target() string {
+	if s.Writes == nil {
+		return ""
+	}
+	return sqltext.Fold(s.Writes.Key.String())
+}
+
+// Compaction describes a job that writes the rows of some of a table's segments again, in the order of some columns.
+// One may be piece.RowColumn, which keeps the order that they have.
+func (s *TableSnapshot) Compaction(d Definition, segments []SegmentID, order []string) Spec {
 	name := sqltext.Fold(d.Key().String())
 	spec := Spec{User: d.Owner, Statement: "COMPACT", SQL: "COMPACT " + name, Expanded: "FROM " + sqltext.Name(name)}
 	spec.Tables, spec.Inputs = []string{name}, map[string]tabledb.JobID{name: s.Table}
+	if slices.Contains(order, piece.RowColumn) && !isAmong(s.Columns, piece.RowColumn) {
+		var columns string
+		for _, c := range s.Columns {
+			columns += sqltext.Name(c.Name) + ", "
+		}
+		spec.Expanded = fmt.Sprintf("SELECT * EXCLUDE (%s) %s AS numbered(%s%[1]s)", piece.RowColumn, spec.Expanded, columns)
+	}
 	before := " ORDER BY "
-	for _, c := range s.PartitionBy {
-		spec.Expanded, before = spec.Expanded+before+sqltext.Name(c.Name), ", "
+	for _, column := range order {
+		spec.Expanded, before = spec.Expanded+before+sqltext.Name(column), ", "
 	}
 	spec.Writes, spec.Lineage = d.Write(Compact), new(s.log.Lineage)
 	spec.Writes.Segments, spec.Lineage.Basis = segments, basisOf([]tabledb.Table{s.Outline(name)})
@@ -184,6 +202,9 @@ type LiveOutput struct {
 	// Written counts the rows that the job added to the table.
 	Written int64
 }
+
+// Needs lists the attempts whose outputs its readers need: its own, and those that hold its vectors.
+func (o LiveOutput) Needs() []piece.Owner { return slices.Collect(maps.Keys(neededFor(o.Segments...))) }
 
 // Outputs lists those that have any segment, the oldest first.
 func (s *TableSnapshot) Outputs() (outputs []LiveOutput) {

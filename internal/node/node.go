@@ -85,11 +85,12 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 		return err
 	}
 	store.Serve(m, files)
-	site.ServeCensus(m, files, pool)
+	vectors := site.NewVectors(m, book)
+	site.ServeCensus(m, files, pool, vectors)
 	mirror := lists.NewMirror(listFiles, book)
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	c.capLinks(worker)
-	leading := site.NewLeadService(m, book, pool)
+	leading := site.NewLeadService(m, book, pool, vectors)
 	m.WantsWhen(func(ctx context.Context, n piece.Node) bool { return leading.LacksInput() || seat.NeedsVoteOf(ctx, n) })
 	driving, slicing := newDriving(m, book, pool, leading)
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
@@ -108,7 +109,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	})
 	web.Register(m, gate, surveyor, c.Address)
 	driving.Bind = service.Register(service.Config{
-		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs, Selector: newSelector(ctx, c, m, files),
+		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs, Selector: newSelector(ctx, c, m, files, vectors),
 		BackUp: seat.Backup, Manager: manager, Survey: surveyor, Outbox: notices, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
 	}).Bind
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
@@ -132,8 +133,8 @@ func (c Config) beginCrashLog() driver.CrashLog {
 	return crashes
 }
 
-func newSelector(ctx context.Context, c Config, m *mesh.Mesh, files *store.Store) *direct.Selector {
-	selector := direct.Open(direct.Config{Mesh: m, Store: files, Dir: c.TempDir(), Nice: taskNice, Locate: site.Locate})
+func newSelector(ctx context.Context, c Config, m *mesh.Mesh, files *store.Store, vectors *site.Vectors) *direct.Selector {
+	selector := direct.Open(direct.Config{Mesh: m, Store: files, Dir: c.TempDir(), Nice: taskNice, Locate: site.Locate, Resolve: vectors.Resolve})
 	context.AfterFunc(ctx, selector.Close)
 	return selector
 }

@@ -40,7 +40,12 @@ func cutOff(ask syntax.Ask, ref syntax.Node, table Table) error {
 		return &Refusal{Reason: fmt.Sprintf("table %s has no column %q, which its watermark names", table.Name, table.Cutoff.Column)}
 	}
 	column := table.Columns[i]
-	holder, err := syntax.Parse(ask, fmt.Sprintf("FROM (FROM t WHERE %s < CAST(%s AS %s) OR %[1]s IS NULL)", sqltext.Name(column.Name), sqltext.Quote(table.Cutoff.Before), column.Type))
+	return replaceBy(ask, ref, fmt.Sprintf("FROM t WHERE %s < CAST(%s AS %s) OR %[1]s IS NULL", sqltext.Name(column.Name), sqltext.Quote(table.Cutoff.Before), column.Type))
+}
+
+// replaceBy turns a reading of a table into a subquery, in which t stands for that table.
+func replaceBy(ask syntax.Ask, ref syntax.Node, query string) error {
+	holder, err := syntax.Parse(ask, "FROM ("+query+")")
 	if err != nil {
 		return err
 	}

@@ -47,6 +47,8 @@ type Query struct {
 	MakesTable bool
 	// PartitionBy names the columns by which the table that it makes or writes to is partitioned.
 	PartitionBy []string
+	// Target names the table that it writes to. It may read piece.RowColumn of that; see numberRows.
+	Target string `json:",omitempty" cbor:",omitempty"`
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
@@ -130,6 +132,9 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 	names := tableNames(tree)
 	tables, err := find(names, q.Tables)
 	if err != nil {
+		return nil, err
+	}
+	if sql, err = numberRows(d.ask, tree, sql, q.Target, tables); err != nil {
 		return nil, err
 	}
 	columns, err := describe(d, sql, tables)

@@ -18,6 +18,8 @@ type Table struct {
 	Copied map[string]float64
 	// Cutoff holds wherever the query reads the table. A program reads all of it.
 	Cutoff piece.Cutoff `json:",omitzero"`
+
+	numbered bool // its last column is piece.RowColumn
 }
 
 // SiteStats sum up a table's splits at one site. They guide choices and need
@@ -100,12 +102,15 @@ func statsOf(all []piece.Stats, column string) (piece.Stats, bool) {
 // shaped guesses from the statistics what the table's columns are like.
 func (t Table) shaped() *rel.Table {
 	sum := addUp(t.Sites...)
-	table := &rel.Table{Name: t.Name, Columns: t.Columns, Rows: float64(sum.Rows)}
+	table := &rel.Table{Name: t.Name, Columns: t.Columns, Rows: float64(sum.Rows), Numbered: t.numbered}
 	for _, c := range t.Columns {
 		shape := rel.Shape{Distinct: max(1, table.Rows), Uncounted: true, TableRows: table.Rows, Width: rel.TypeWidth(c.Type)}
 		shape.Copied = t.Copied[syntax.Fold(c.Name)]
 		if stats, ok := statsOf(sum.Stats, c.Name); ok {
 			t.refine(&shape, c, stats)
+		}
+		if t.numbered && c.Name == piece.RowColumn {
+			shape.Uncounted, shape.Width = false, rowWidth
 		}
 		table.Shapes = append(table.Shapes, shape)
 	}

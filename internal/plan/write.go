@@ -55,7 +55,7 @@ func bindProbe(d *duck, q Query) (probed dml.Probed, _ error) {
 	}
 	rows, err := d.askAfter(emptyViews(q.Tables), "DESCRIBE\n"+sql)
 	for _, row := range rows {
-		probed.Columns = append(probed.Columns, row[0])
+		probed.Columns, probed.Types = append(probed.Columns, row[0]), append(probed.Types, row[1])
 	}
 	probed.Tree = tree
 	return probed, err

@@ -12,10 +12,11 @@ import (
 func TestAnUpsertKeepsEachColumnsLineage(t *testing.T) {
 	statement := *must(ddl.Parse("MERGE INTO o USING c ON o.email = c.email WHEN MATCHED THEN UPDATE SET n = id, email = c.email " +
 		"WHEN NOT MATCHED THEN INSERT VALUES (id, email)"))
+	statement.Schema = "main"
 	req := dml.Request{Statement: statement, Columns: lineageTables[1].Columns, PartitionedBy: []string{"n"}}
 	w := must(plan.RewriteStatement(t.Context(), pool, req, plan.Query{SQL: dml.Probe(statement), Tables: lineageTables}))
-	p := must(plan.Make(t.Context(), pool, plan.Query{SQL: w.SQL, Tables: lineageTables}))
-	if got, want := fmt.Sprint(p.Lineage), "[[c.id o.n] [c.email o.email] [] []]"; got != want {
+	p := must(plan.Make(t.Context(), pool, plan.Query{SQL: w.SQL, Tables: lineageTables, Target: "o"}))
+	if got, want := fmt.Sprint(p.Lineage), "[[c.id o.braid_row] [c.email o.braid_row] [] [] [o.braid_row] [o.n]]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -4,22 +4,11 @@ package piece
 // a row by SQL, and is the same in every time zone. Two rows have the same name exactly if their values are not distinct.
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"braid/internal/base/sqltext"
-)
-
-// The query of a DELETE, UPDATE or MERGE gives these two columns after the table's.
-const (
-	// MarkerColumn is a BOOLEAN. A row in which it is true is no row of the table. It says that the statement replaces the row's partition
-	// with the other rows that it gives of that partition, if any. Rows of a partition without a marker are added to it.
-	MarkerColumn = "braid_marker"
-	// ChangedColumn is a BIGINT. Its sum over all rows, markers included, is the statement's count of rows.
-	ChangedColumn = "braid_changed"
 )
 
 // NullInPartition stands for NULL in a name. Any other value is escaped as in a URL's path.
@@ -84,64 +73,23 @@ func PartitionSQL(by []Column) string {
 	return "(" + strings.Join(terms, " || '/' || ") + ")"
 }
 
-// A Mask says which rows of a file are not in its table. A nil or zero one leaves all.
-type Mask struct {
-	// Markers leaves out those in which MarkerColumn is true.
-	Markers bool `cbor:",omitempty"`
-	// Partitions are left out or, with Only, all others are.
-	Partitions []string `cbor:",omitempty"`
-	Only       bool     `cbor:",omitempty"`
-	By         []Column `cbor:",omitempty"`
-}
-
-// OrNil gives nil if the mask leaves all rows.
-func (m Mask) OrNil() *Mask {
-	if !m.Markers && len(m.Partitions) == 0 {
-		return nil
-	}
-	return &m
-}
-
-// Condition is SQL that is true of the rows which are left. It also gives the columns that it reads.
-func (m *Mask) Condition() (sql string, columns []Column) {
-	if sql = "true"; m == nil {
-		return sql, nil
-	}
-	if m.Markers {
-		sql, columns = MarkerColumn+" IS NOT TRUE", []Column{{Name: MarkerColumn, Type: "BOOLEAN"}}
-	}
-	if len(m.Partitions) > 0 {
-		list := sqltext.List(m.Partitions)
-		sql += fmt.Sprintf(" AND (%s IN (%s)) = %v", PartitionSQL(m.By), list[1:len(list)-1], m.Only)
-		columns = append(columns, m.By...)
-	}
-	return sql, columns
-}
-
-// Compare orders the masks of one table.
-func (m *Mask) Compare(other *Mask) int {
-	rank := func(m *Mask) (rank int, partitions []string) {
-		if m == nil {
-			return 0, nil
-		} else if m.Markers {
-			rank = 1
-		}
-		if m.Only {
-			rank += 2
-		}
-		return rank, m.Partitions
-	}
-	a, p := rank(m)
-	b, q := rank(other)
-	return cmp.Or(a-b, slices.Compare(p, q))
-}
-
 // A Census is what one part of a statement's output holds.
 type Census struct {
 	// Partitions are in the order of their names.
 	Partitions []PartitionCount
 	// Bounds are of all rows, markers too.
 	Bounds []Stats
+	// Deletes are the rows that it takes out of the table, in the order of their segments.
+	Deletes []DeadRows
+}
+
+// DeadRows are those that one part takes out of one segment.
+type DeadRows struct {
+	// Place is the segment's; see RowColumn.
+	Place      int
+	Partitions []PartitionCount `cbor:",omitempty"`
+	// Bitmap has their numbers, as Mask.Bitmap does.
+	Bitmap []byte `cbor:",omitempty"`
 }
 
 // A PartitionCount counts a part's rows of one partition.

@@ -52,5 +52,5 @@ type Stored []string
 type StoredRun struct {
 	Parts  int
 	Stored Stored `cbor:",omitempty"`
-	Mask   *Mask  `cbor:",omitempty"` // if they are segments of a SQL table
+	Masks  Masks  `cbor:",omitempty"` // if they are segments of a SQL table
 }

@@ -19,6 +19,8 @@ type Split struct {
 	Hidden []string `cbor:"-" json:"-"`
 	// Mask is set if it is a segment of a SQL table that has other rows too.
 	Mask *Mask `cbor:"-" json:"-"`
+	// Part is its index in that output's manifest, and Place is as in RowColumn.
+	Part, Place int `cbor:"-" json:"-"`
 	// DividedBy is that of the output which it is a part of; see Manifest.
 	DividedBy string `cbor:"-" json:"-"`
 	// Meets has a bit for each of one scan's Terms that all its rows meet. Pruning sets it.

@@ -78,6 +78,11 @@ func (s *Stage) LeadingColumn(side int) string {
 	return columns[0]
 }
 
+// LeadsByRow reports whether that column is RowColumn.
+func (s *Stage) LeadsByRow(side int) bool {
+	return s.Sides[side].Scan != nil && s.Sides[side].Scan.Numbered && s.LeadingColumn(side) == RowColumn
+}
+
 // An Ungrouped is a side's Map without its last GROUP BY. Each row that it gives is a partial result, and
 // folding those by the side's Folds gives the Map's own rows.
 type Ungrouped struct {
@@ -148,7 +153,7 @@ func (f Fold) IsExtreme() bool { return f == Min || f == Max || f == ArgMin || f
 // braid_share() or braid_batch().
 func (s Side) IsTagged() bool {
 	sql := fmt.Sprint(s.Map, s.Key)
-	return strings.Count(sql, "braid_") > strings.Count(sql, InFilter)
+	return strings.Contains(sql, "braid_share") || strings.Contains(sql, "braid_batch")
 }
 
 // IsFilteredBy reports whether one of the side's wholes is a Bloom filter that its Map tests keys against.
@@ -169,6 +174,8 @@ type Scan struct {
 	TimeZone string `json:",omitempty"`
 	// Restricted says that one of the Columns must stay in a region.
 	Restricted bool `json:",omitempty"`
+	// Numbered says that one of them is RowColumn.
+	Numbered bool `json:",omitempty" cbor:",omitempty"`
 }
 
 // ReadsRestricted reports whether its table's regions restrict one of its Columns.

@@ -70,6 +70,8 @@ type Config struct {
 	Small bool
 	// Deadline, if it is not 0, is when waiting becomes failing.
 	Deadline time.Duration
+	// Frugal packs second copies even on links that would carry them sooner. It is for a compaction, which nobody waits for.
+	Frugal bool
 	// These two may be changed at any time, and apply from the next decision.
 	Allowance piece.Allowance
 	Prices    piece.Prices
@@ -147,6 +149,7 @@ func New(c Config, now time.Duration) *Driver {
 	d.rules = rules.New(rules.Config{Sites: names, Pin: c.Pin, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits, MakesSlice: c.MakesSlice}, now)
 	view := &d.rules.View
 	d.router = route.New(route.Config{
+		Frugal:  c.Frugal,
 		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Unasked: c.Unasked, Patient: c.Patient,
 		SolvesApart: c.SolvesApartAbove > 0 && len(names) > c.SolvesApartAbove, Family: c.Family, Cheapest: c.Cheapest, Deadline: c.Deadline,
 		Short: c.Small && !c.LongWay && !c.Recall && !c.MakesSlice && c.Rule == place.Priced && !c.Patient && !c.Cheapest,

@@ -79,10 +79,11 @@ func (st *Stage) wholesFor(s *Sliced) (stages []piece.ID) {
 }
 
 func withPart(runs []piece.StoredRun, part slicePart) []piece.StoredRun {
-	if n := len(runs); n == 0 || part.compareReading(slicePart{stored: runs[n-1].Stored, mask: runs[n-1].Mask}) != 0 {
-		runs = append(runs, piece.StoredRun{Stored: part.stored, Mask: part.mask})
+	if n := len(runs); n == 0 || part.compareReading(slicePart{stored: runs[n-1].Stored, mask: runs[n-1].Masks.First()}) != 0 {
+		runs = append(runs, piece.StoredRun{Stored: part.stored})
 	}
-	runs[len(runs)-1].Parts++
+	last := &runs[len(runs)-1]
+	last.Parts, last.Masks = last.Parts+1, last.Masks.With(last.Parts, part.mask)
 	return runs
 }
 

@@ -44,7 +44,7 @@ func (w need) recipe() piece.ID {
 		}
 	}
 	// Statistics are their loader's word, which must count for no other table that has the same file.
-	return piece.Name(t.Side, sql, side.Scan.Table, side.Scan.Columns, t.Hidden, t.Mask, t.Stored, side.Key, side.Folds, side.Columns, side.Wholes, files, spec.TimeZone)
+	return piece.Name(t.Side, sql, side.Scan.Table, side.Scan.Columns, t.Hidden, t.Masks, t.Stored, side.Key, side.Folds, side.Columns, side.Wholes, files, spec.TimeZone)
 }
 
 // noteTerms keeps, for each side, the terms that each of its splits meets. A file that is there twice

@@ -16,9 +16,9 @@ type batch struct {
 	rows   int64 // by weight
 	side   int
 	splits []piece.File
-	hidden []string    // as each of the splits has it
-	mask   *piece.Mask // likewise
-	groups []int       // of the stage before
+	hidden []string // as each of the splits has it
+	masks  piece.Masks
+	groups []int // of the stage before
 	probe  bool
 	// slices has the owner of each of the splits, if they are parts of slices. forsaken says that those cannot be mapped.
 	slices   []piece.Owner
@@ -129,7 +129,8 @@ func (st *Stage) batchSplits(side int, splits []piece.Split) {
 			b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
 		} else {
 			b := batchers[home](weight(split))
-			b.splits, b.hidden, b.mask, st.stored = append(b.splits, split.File), split.Hidden, split.Mask, st.stored+split.Size
+			b.masks = b.masks.With(len(b.splits), split.Mask)
+			b.splits, b.hidden, st.stored = append(b.splits, split.File), split.Hidden, st.stored+split.Size
 			if split.Origin != nil {
 				st.converted[split.Hash] = true
 			}
@@ -322,7 +323,7 @@ func (p planner) planMap(i int) {
 	}
 	st.mapsListed++
 	p.want(workKey{op: Map, of: st.feed.ID, index: i}, append(b.splits, filesOf(parts)...), func(t *Task) {
-		t.Stage, t.InPlace, t.Hidden, t.Mask, t.Rows = st.mapper(b), b.inPlace, b.hidden, b.mask, b.rows
+		t.Stage, t.InPlace, t.Hidden, t.Masks, t.Rows = st.mapper(b), b.inPlace, b.hidden, b.masks, b.rows
 		t.Side, t.Share, t.Wholes, t.Stored = b.side, st.share, p.wholes(side.Wholes), b.stored
 		t.Outputs = []Label{p.mappedLabel(i)}
 	}).reads = parts

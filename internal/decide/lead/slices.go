@@ -106,7 +106,8 @@ func (st *Stage) batchSlices() {
 				batchFor = st.batcher(side, rows)
 			}
 			b := batchFor(weight(part.split()))
-			b.splits, b.slices, b.stored, b.mask = append(b.splits, part.File), append(b.slices, part.owner), part.stored, part.mask
+			b.masks = b.masks.With(len(b.splits), part.mask)
+			b.splits, b.slices, b.stored = append(b.splits, part.File), append(b.slices, part.owner), part.stored
 			st.stored, st.ownBytes = st.stored+part.Size, st.ownBytes+part.Size
 		}
 	}

@@ -115,8 +115,8 @@ type Task struct {
 	InPlace []piece.Split `cbor:",omitempty"`
 	// Hidden names the dropped columns that a Map's Inputs still hold.
 	Hidden []string `cbor:",omitempty"`
-	// Mask says which of their rows it must leave out.
-	Mask *piece.Mask `cbor:",omitempty"`
+	// Masks says which of their rows it must leave out.
+	Masks piece.Masks `cbor:",omitempty"`
 	// Stored is set if they are parts of a copy of the table.
 	Stored piece.Stored `cbor:",omitempty"`
 

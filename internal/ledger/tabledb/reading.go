@@ -106,6 +106,15 @@ func (p *SegmentPin) Places(site piece.Site) (places []int) {
 	return places
 }
 
+// AllPlaces lists those of all sites, in order.
+func (p *SegmentPin) AllPlaces() (places []int) {
+	for site := range p.Runs {
+		places = append(places, p.Places(site)...)
+	}
+	slices.Sort(places)
+	return places
+}
+
 // ScanParts is Lists.Scan for a load that has Parts. The pin has what any of the job's scans may need.
 func ScanParts(ctx context.Context, load Load, filter Filter) (kept []piece.Split, _ error) {
 	verdicts, err := filter.Judge(ctx, load.Parts)

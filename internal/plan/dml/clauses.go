@@ -9,21 +9,21 @@ import (
 	"strings"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
 )
 
 // A branch is all of a statement's clauses for one kind of match.
 type branch struct {
+	when ddl.Match
 	// from and where give the rows that the clauses are tried on.
 	from, where string
 	actions     []action
 	// partitions is a filter that keeps every partition in which the branch may change a row.
 	partitions string
-	// reads lists the columns of the table that it may depend on.
-	reads []int
-	// isLocal says that it depends on nothing but the table's own row.
-	isLocal bool
+	// reads lists the columns of the table that it may depend on, and assigns those that it may set.
+	reads, assigns []int
 }
 
 // An action is a clause, with the values that it gives to columns.
@@ -36,8 +36,11 @@ type action struct {
 
 const deleted = 0
 
+func (a action) deletes() bool { return a.Then == ddl.Delete }
+
 // branchFor gives a branch without actions if the statement does nothing to such rows.
-func (t table) branchFor(ask syntax.Ask, probed Probed, when ddl.Match) (b branch, err error) {
+func (c changer) branchFor(ask syntax.Ask, when ddl.Match) (b branch, err error) {
+	t, probed := c.table, c.probed
 	source, expressions := probed.Columns[len(matches):], expressionsOf(probed.Tree, when)
 	if b.actions, err = t.actionsFor(when, source); err != nil {
 		return b, err
@@ -47,10 +50,12 @@ func (t table) branchFor(ask syntax.Ask, probed Probed, when ddl.Match) (b branc
 			return b, err
 		}
 	}
-	b.from, b.where = t.rowsFor(when)
-	b.isLocal = b.from == t.Statement.Target()
+	b.from, b.where = t.rowsFor(when, c.target())
+	b.when, b.assigns = when, slices.DeleteFunc(t.all(), func(i int) bool {
+		return !slices.ContainsFunc(b.actions, func(a action) bool { return a.assigned[i] != "" })
+	})
 	for _, e := range append(expressions, expressionsOf(probed.Tree, ddl.Matched)[0]) {
-		err, b.isLocal = cmp.Or(err, refuseStars(e)), b.isLocal && !e.Any(isSubquery)
+		err = cmp.Or(err, refuseStars(e))
 		b.reads = append(b.reads, slices.DeleteFunc(t.all(), func(i int) bool { return !t.mayRead(e, i) })...)
 	}
 	for _, name := range t.Using {
@@ -59,11 +64,24 @@ func (t table) branchFor(ask syntax.Ask, probed Probed, when ddl.Match) (b branc
 	return b, err
 }
 
-func (t table) rowsFor(when ddl.Match) (from, where string) {
-	kept, other := t.Statement.Target(), t.source()
+// target is the table with piece.RowColumn. Where the statement takes a row as one value, a column of the table's name stands for that.
+func (c changer) target() string {
+	alias, names := sqltext.Name(c.Alias), list(c.all(), c.name)
+	numbered := fmt.Sprintf("%s.%s AS %s(%s, %s)", sqltext.Name(c.Statement.Schema), sqltext.Name(c.Statement.Name), alias, names, piece.RowColumn)
+	for _, when := range []ddl.Match{ddl.Matched, ddl.OnlyInTarget} {
+		if slices.ContainsFunc(expressionsOf(c.probed.Tree, when), func(e syntax.Node) bool { return readsBare(e, c.Alias) }) && c.place(c.Alias) < 0 && c.sourcePlace(c.Alias) < 0 {
+			fields := list(c.all(), func(i int) string { return c.name(i) + " := " + c.name(i) })
+			return fmt.Sprintf("(SELECT *, struct_pack(%s) AS %s FROM %s) AS %[2]s", fields, alias, numbered)
+		}
+	}
+	return numbered
+}
+
+func (t table) rowsFor(when ddl.Match, target string) (from, where string) {
+	kept, other := target, t.source()
 	switch when {
 	case ddl.Matched:
-		return t.pairs(), t.On
+		return t.pairs(target), t.On
 	case ddl.OnlyInSource:
 		kept, other = other, kept
 	}
@@ -170,21 +188,6 @@ func (t table) outcome(columns []int) func(action) string {
 func newValue(column int) string { return fmt.Sprint("new", column) }
 
 func fieldsOf(columns []int) []string { return append([]string{"clause"}, each(columns, newValue)...) }
-
-// outcomes is a query for the rows to which a branch does something: some old values, the action's number, and some new values.
-//
-// A lone action needs no struct. Its columns then keep their own lineage, so a residency rule for one does not spread to the others.
-func (t table) outcomes(b branch, old, columns []int) string {
-	computed, where := b.chosen(t.outcome(columns))
-	names, selected := own("outcome"), unpacked(columns)
-	if a := b.actions[0]; len(b.actions) == 1 {
-		values := each(columns, func(i int) string { return t.orNull(a.assigned, i) })
-		computed, names = strings.Join(append([]string{a.numberOrError()}, values...), ", "), strings.Join(fieldsOf(columns), ", ")
-		selected = names
-	}
-	return fmt.Sprintf("SELECT %s FROM %s WHERE %s", strings.Join(append(each(old, oldValue), selected), ", "),
-		t.withOld(old, computed, names, b.from, and(b.partitions, where)), b.applies())
-}
 
 // unpacked is a select list of an outcome's fields.
 func unpacked(columns []int) string {

@@ -1,8 +1,8 @@
 // Package dml rewrites INSERT, UPDATE, DELETE, TRUNCATE and MERGE as one SELECT, which gives the rows to write.
 //
 // That is done once, when the statement is submitted. The SELECT is then expanded, checked and planned as any other.
-// It has the table's columns, cast to their types. That of an INSERT has no more (insert.go). The other statements
-// replace the partitions in which a row changes, and their SELECT also says which those are (change.go).
+// It has the table's columns, cast to their types. That of an INSERT has no more (insert.go). That of the other
+// statements has only the rows that change, and also says which of the table's rows those replace (change.go).
 //
 // The user's expressions are copied as text. What must be known of them comes from a first query, the Probe,
 // which is bound and never run. The package's test plays each statement on DuckDB's own tables too.
@@ -45,8 +45,9 @@ type Fixed struct {
 
 // Probed is what DuckDB says of a statement's Probe, once its views and macros have been written out.
 type Probed struct {
-	Tree    syntax.Node
-	Columns []string
+	Tree syntax.Node
+	// Columns and Types are those of its result.
+	Columns, Types []string
 }
 
 // Rewrite gives a statement's query. An error is a *syntax.Refusal, or one of ask's.
@@ -133,6 +134,8 @@ func (t table) assign(names, values []string, open []int) (map[int]string, error
 }
 
 func (t table) name(i int) string { return sqltext.Name(t.Columns[i].Name) }
+
+func (t table) qualified(i int) string { return sqltext.Name(t.Alias) + "." + t.name(i) }
 
 func (t table) cast(value string, i int) string {
 	cast := "CAST((" + value + ") AS " + t.Columns[i].Type + ")"

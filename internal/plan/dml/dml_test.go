@@ -113,18 +113,22 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
-func TestOnlyTouchedPartitionsAreWritten(t *testing.T) {
+func TestOnlyChangedRowsAreWritten(t *testing.T) {
 	m := newModel(t, "k")
 	for sql, want := range map[string][]string{
-		"DELETE FROM t WHERE s = 'a'":                                                                    {"1 replaced"},
-		"DELETE FROM t WHERE s = 'none'":                                                                 nil,
-		"UPDATE t SET k = 2 WHERE s = 'c'":                                                               {"2 row", "replaced"},
-		"UPDATE t SET s = z FROM u WHERE t.k = u.k":                                                      {"1 replaced", "1 row"},
-		"MERGE INTO t USING w ON false WHEN NOT MATCHED THEN INSERT BY NAME":                             {"2 row", "4 row"},
-		"MERGE INTO t USING w USING (k) WHEN MATCHED AND d < 3 THEN DO NOTHING WHEN MATCHED THEN DELETE": {"4 replaced"},
+		"DELETE FROM t WHERE k < 3":                                          {"1 marker", "2 marker"},
+		"DELETE FROM t WHERE s = 'a'":                                        {"marker k=1"},
+		"DELETE FROM t WHERE s = 'none'":                                     nil,
+		"UPDATE t SET k = 2 WHERE s = 'c'":                                   {"2 row k=NULL"},
+		"UPDATE t SET s = z FROM u WHERE t.k = u.k":                          {"1 row k=1"},
+		"MERGE INTO t USING w ON false WHEN NOT MATCHED THEN INSERT BY NAME": {"2 row", "4 row"},
+		"MERGE INTO t USING u USING (k) WHEN MATCHED THEN UPDATE SET s = z WHEN NOT MATCHED THEN INSERT (k) VALUES (k)": {"1 row k=1", "3 row"},
+		"MERGE INTO t USING w USING (k) WHEN MATCHED AND d < 3 THEN DO NOTHING WHEN MATCHED THEN DELETE":                {"marker k=4"},
 	} {
 		must(m.write(sql))
-		if got := m.rows("SELECT DISTINCT concat_ws(' ', k, if(braid_marker, 'replaced', 'row')) FROM output ORDER BY 1"); !slices.Equal(got, want) {
+		const described = `SELECT concat_ws(' ', k, if(braid_marker, 'marker', 'row'), if(braid_dead IS NOT NULL, braid_dead_partition, NULL))
+			FROM (FROM output UNION ALL BY NAME SELECT 0 AS braid_dead, '' AS braid_dead_partition WHERE false) ORDER BY 1`
+		if got := m.rows(described); !slices.Equal(got, want) {
 			t.Errorf("%s\n got %q\nwant %q", sql, got, want)
 		}
 		must(m.db.Script(tables))

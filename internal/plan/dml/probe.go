@@ -30,7 +30,7 @@ func Probe(s ddl.Statement) string {
 	for _, when := range matches {
 		from, tests := s.Target(), []string{"true"}
 		if when == ddl.Matched {
-			from, tests[0] = t.pairs(), cmp.Or(t.On, "true")
+			from, tests[0] = t.pairs(s.Target()), cmp.Or(t.On, "true")
 		} else if when == ddl.OnlyInSource && s.Verb == ddl.Merge {
 			from = t.source()
 		}
@@ -83,8 +83,8 @@ func (t table) source() string {
 }
 
 // pairs is a FROM with the table and its source, if any. On is left for the WHERE.
-func (t table) pairs() string {
-	switch target := t.Statement.Target(); {
+func (t table) pairs(target string) string {
+	switch {
 	case t.Source == "":
 		return target
 	case len(t.Using) > 0:
@@ -128,15 +128,28 @@ func refuseStars(expression syntax.Node) (err error) {
 	return err
 }
 
+// readsBare reports whether an expression may name something without a table before it.
+func readsBare(expression syntax.Node, name string) bool {
+	return expression.Any(func(n syntax.Node) bool {
+		path := pathOf(n)
+		return len(path) == 1 && sqltext.SameName(path[0], name)
+	})
+}
+
+// pathOf gives the names by which a node refers to a column or a table, if it does.
+func pathOf(n syntax.Node) []string {
+	if called := n.Child("qualified_name").Texts("path"); n.Text("class") != "" && len(called) > 1 { // x.lower() reads x
+		return called[:len(called)-1]
+	} else if n.Text("class") == "STAR" {
+		return []string{n.Text("relation_name")}
+	}
+	return n.Texts("column_names")
+}
+
 // mayRead reports whether an expression may read a column of the table. It errs towards yes.
 func (t table) mayRead(expression syntax.Node, column int) bool {
 	return expression.Any(func(n syntax.Node) bool {
-		path := n.Texts("column_names")
-		if called := n.Child("qualified_name").Texts("path"); n.Text("class") != "" && len(called) > 1 { // x.lower() reads x
-			path = called[:len(called)-1]
-		} else if n.Text("class") == "STAR" {
-			path = []string{n.Text("relation_name")}
-		}
+		path := pathOf(n)
 		for i, name := range path {
 			isAlias := sqltext.SameName(name, t.Alias)
 			if i == 0 && t.place(name) == column || isAlias && (i == len(path)-1 || t.place(path[i+1]) == column) {
@@ -174,14 +187,18 @@ func (t table) partitionFilter(ask syntax.Ask, condition syntax.Node, source []s
 	return strings.TrimPrefix(sql, "SELECT "), err
 }
 
+// deletesPartitions reports whether the statement deletes either all rows of a partition or none.
+func (t table) deletesPartitions(probed Probed) bool {
+	varies := func(n syntax.Node) bool {
+		return t.variesInPartition(n, nil) || n.Text("class") == "STAR" || n.Text("class") == "POSITIONAL_REFERENCE"
+	}
+	return (t.Statement.Verb == ddl.Delete || t.Statement.Verb == ddl.Truncate) && t.Source == "" && !expressionsOf(probed.Tree, ddl.Matched)[0].Any(varies)
+}
+
 // deletesBy gives Result.DeletesBy.
 func (t table) deletesBy(probed Probed) (columns []string) {
-	condition := expressionsOf(probed.Tree, ddl.Matched)[0]
-	if t.Statement.Verb != ddl.Delete || t.Source != "" || condition.Any(func(n syntax.Node) bool { return t.variesInPartition(n, nil) }) {
-		return nil
-	}
 	for _, i := range t.partition {
-		if t.mayRead(condition, i) {
+		if t.deletesPartitions(probed) && t.mayRead(expressionsOf(probed.Tree, ddl.Matched)[0], i) {
 			columns = append(columns, t.Columns[i].Name)
 		}
 	}

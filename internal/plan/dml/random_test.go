@@ -283,10 +283,11 @@ func TestRandomStatementsEqualDuckDBs(t *testing.T) {
 func TestRandomStatementsFindPlantedBugs(t *testing.T) {
 	tier.Slow(t)
 	for bug, spoil := range map[string]*strings.Replacer{
-		"the NULL partition is never touched": strings.NewReplacer("IS NOT DISTINCT FROM found.", "= found."),
-		"rows that stay as they are get lost": strings.NewReplacer("clause IS NOT DISTINCT FROM 0", "clause = 0"),
-		"duplicate rows become one":           strings.NewReplacer("\nUNION ALL ", "\nUNION "),
-		"a row with a NULL key is unchanged":  strings.NewReplacer("IS NOT DISTINCT FROM changes.", "= changes."),
+		"a row that is matched twice is written twice": strings.NewReplacer("ELSE row_number()", "ELSE true OR row_number()"),
+		"a deleted row stays as one of NULLs":          strings.NewReplacer("clause = 0 AS", "false AS"),
+		"duplicate rows become one":                    strings.NewReplacer("\nUNION ALL ", "\nUNION ", "WHEN dead IS NULL THEN true ", ""),
+		"a column that is not set gets lost":           strings.NewReplacer("CASE WHEN clause IN (", "CASE WHEN false AND clause IN ("),
+		"a row names its new partition":                strings.NewReplacer("CAST(CAST(old", "CAST(CAST(new"),
 	} {
 		found := false
 		for seed := uint64(1); seed <= 24 && !found; seed++ {

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,7 +30,7 @@ func must[T any](value T, err error) T {
 const settings = "SET threads = 1; SET TimeZone = 'UTC';"
 
 func open(t testing.TB, script string) *duck.DB {
-	db := must(duck.Open(settings + script))
+	db := must(duck.Open(settings + "ATTACH ':memory:' AS numbered;" + script))
 	t.Cleanup(db.Close)
 	return db
 }
@@ -156,6 +157,7 @@ func (m *model) rewrite(s *ddl.Statement) (res dml.Result, err error) {
 			return res, err
 		}
 		probed = dml.Probed{Tree: must(syntax.Parse(m.db.Texts, probe)), Columns: m.rows("DESCRIBE " + probe)}
+		probed.Types = m.rows("SELECT column_type FROM (DESCRIBE " + probe + ")")
 	}
 	if res, err = dml.Rewrite(m.db.Texts, req, probed); err != nil {
 		return res, err
@@ -166,6 +168,22 @@ func (m *model) rewrite(s *ddl.Statement) (res dml.Result, err error) {
 	return res, err
 }
 
+// numberedTable finds where a query reads t with its rows' numbers, which the planner would supply.
+var numberedTable = regexp.MustCompile(`(?:"?main"?\.)?"?t"? AS ("?\w+"?) ?\([^()]*braid_row\)`)
+
+// checkDead does what a census and the ledger do: each dead row must be named once, and with its partition.
+func (m *model) checkDead() error {
+	var by []piece.Column
+	for _, name := range m.partitionedBy {
+		by = append(by, piece.Column{Name: name, Type: m.rows("SELECT column_type FROM (DESCRIBE t) WHERE column_name = '" + name + "'")[0]})
+	}
+	wrong := m.rows("SELECT braid_dead::VARCHAR FROM (SELECT braid_dead, braid_dead_partition FROM output WHERE braid_dead IS NOT NULL EXCEPT ALL SELECT rowid, " + piece.PartitionSQL(by) + " FROM t)")
+	if len(wrong) > 0 {
+		return fmt.Errorf("the rows %v are named twice, or in another partition", wrong)
+	}
+	return nil
+}
+
 func (m *model) write(sql string) (count string, err error) {
 	s, err := ddl.Parse(sql)
 	if err != nil {
@@ -173,7 +191,10 @@ func (m *model) write(sql string) (count string, err error) {
 	}
 	res, err := m.rewrite(s)
 	if err == nil {
-		err = m.db.Exec("CREATE OR REPLACE TABLE output AS " + res.SQL)
+		err = m.db.Exec("CREATE OR REPLACE VIEW numbered.main.t AS SELECT *, rowid AS braid_row FROM memory.main.t")
+	}
+	if err == nil {
+		err = m.db.Exec("CREATE OR REPLACE TABLE output AS " + numberedTable.ReplaceAllString(strings.ReplaceAll(res.SQL, "main.t.", "t."), "numbered.main.t AS $1"))
 	}
 	if err != nil {
 		return "", err
@@ -184,8 +205,14 @@ func (m *model) write(sql string) (count string, err error) {
 	}
 	switch {
 	case s.Verb != ddl.Insert:
-		stored, counted = "SELECT * EXCLUDE (braid_marker, braid_changed) FROM output WHERE NOT braid_marker", "coalesce(sum(braid_changed), 0)"
+		stored, counted = "SELECT COLUMNS(lambda c: c NOT LIKE 'braid_%') FROM output WHERE NOT braid_marker", "coalesce(sum(braid_changed), 0)"
 		replaced = "EXISTS (FROM output WHERE braid_marker AND " + same + ")"
+		if slices.Contains(m.rows("DESCRIBE output"), piece.DeadColumn) {
+			replaced = "rowid IN (SELECT braid_dead FROM output)"
+			if err := m.checkDead(); err != nil {
+				return "", err
+			}
+		}
 	case res.Dynamic:
 		replaced = "EXISTS (FROM output WHERE " + same + ")"
 	case s.Write.Overwrite:

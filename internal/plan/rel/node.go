@@ -143,6 +143,8 @@ type Table struct {
 	Columns []piece.Column
 	Shapes  []Shape
 	Rows    float64
+	// Numbered says that one of the columns is piece.RowColumn, which no file has.
+	Numbered bool
 }
 
 // A View is how Opaque SQL sees an input.

@@ -29,6 +29,7 @@ type draft struct {
 type term struct {
 	equal                  []*rel.Column // the columns of the flow that hold its value
 	descending, nullsFirst bool
+	outer                  rel.Pair // of the left join that it is the key of, if any
 }
 
 type side struct {
@@ -222,14 +223,20 @@ func (s *splitter) rekey(f flow, columns []*rel.Column) (flow, bool) {
 // detourBytes is stageBytes for the rules that spare the processors nothing, and so must
 // gain on the links all the time that their stages take. A semi-join filter may pay
 // without that, since the rows that it drops are not sorted and coded either.
-func (s *splitter) detourBytes() float64 { return max(stageBytes, stageSeconds*float64(s.Rate)) }
+func (s *splitter) detourBytes() float64 {
+	if (changes{s}).apply() {
+		return changeBytes
+	}
+	return max(stageBytes, stageSeconds*float64(s.Rate))
+}
 
 // fits reports whether a flow's stage is small enough for one reducer.
 func (s *splitter) fits(f flow) bool {
 	if f.draft == nil {
 		return f.isInline()
 	}
-	return f.draft.bytes() <= smallBytes && s.seenBytes(f) <= slack*smallBytes
+	small := changes{s}.atMost(smallBytes)
+	return f.draft.bytes() <= small && s.seenBytes(f) <= slack*small
 }
 
 func (s *splitter) seenBytes(f flow) (bytes float64) {

@@ -328,8 +328,10 @@ func (s *splitter) shuffle(j join) flow {
 			switch j.Kind {
 			case rel.Inner:
 				d.key[i].equal = rel.Merge(d.key[i].equal, in[1].draft.key[i].equal)
+			case rel.Left:
+				d.key[i].outer = pairs[i]
 			case rel.Full: // either side's key may have turned NULL
-				d.key[i].equal = nil
+				d.key[i].equal, d.key[i].outer = nil, rel.Pair{}
 			}
 		}
 	})

@@ -61,6 +61,8 @@ func (s *splitter) output(f flow) piece.ID {
 	if last := &s.closed[len(s.closed)-1]; !last.Single && !last.Hashed && !last.Colocated {
 		if i := slices.IndexFunc(s.Query.Columns, f.draft.key[0].leads); i >= 0 {
 			last.DividedBy = columns[i].Name
+		} else {
+			last.DividedBy = tableKey(&last.Stage)
 		}
 	}
 	return id

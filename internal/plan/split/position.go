@@ -19,7 +19,7 @@ const (
 func (s *splitter) project(n *rel.Node, f flow) flow {
 	position := n.Position()
 	if position == nil {
-		return f.query(n.Out, computing(n.Out, n.Computed()), "")
+		return f.query(n.Out, computing(n.Out, n.Computed()), "").coalescing(n.Computed())
 	}
 	number := func() *rel.Expr { return rel.Position }
 	if !f.isTogether() {

@@ -40,6 +40,7 @@ func (s *narrower) scan(n *rel.Node, found []*rel.Expr) flow {
 	if len(n.Out) == 0 {
 		source.Columns, renames = n.Table.Columns[:1], []string{list(nil)}
 	}
+	source.Numbered = n.Table.Numbered && slices.ContainsFunc(source.Columns, func(c piece.Column) bool { return c.Name == piece.RowColumn })
 	source.Restricted = s.restricts(source)
 	f := flow{branches: []branch{{scan: source, rows: "input"}}, size: n.Size}
 	return f.query(n.Out, strings.Join(renames, ", "), "").scanning()

@@ -57,7 +57,7 @@ func (s *splitter) filterBySemiJoin(j join, below bool) (filtered join, cost flo
 		v := s.newKeyFilter(j, y, pairs, bytes)
 		// Hope that few pass. The filter's own map will tell, and is all that is lost if not.
 		own, passes := s.moved(j.in[y].bytes())*s.copies.uncopied(j, y), max(v.passes.Low, v.passes.Rows/maxHope)
-		with, without := own+s.moved(bytes)*passes+s.meetCost(v.broadcast, bytes)+stageBytes, own+s.moved(bytes)
+		with, without := own+s.moved(bytes)*passes+s.meetCost(v.broadcast, bytes)+changes{s}.atMost(stageBytes), own+s.moved(bytes)
 		if kept[y] { // its rows are together already, and would have to be exchanged again
 			without -= own
 		}

@@ -224,6 +224,9 @@ func (s *splitter) union(n *rel.Node, inputs []flow) flow {
 		s.applied.Add(singleReducer)
 		return f.reading(n.Out, unionOf(rows))
 	}
+	if f, ok := (changes{s}).inOneStage(n, inputs); ok {
+		return f
+	}
 	f := flow{columns: n.Out}
 	for _, input := range inputs {
 		f.branches = append(f.branches, s.stored(input).branches...)

@@ -3,9 +3,11 @@ package compact
 // This file decides which segments are worth writing again. Each rule bounds how often a row can be sent for it.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 )
 
@@ -16,7 +18,10 @@ const (
 	// Small outputs are merged once there are manySmall, of which none has more than one part in leastGrowth of their bytes.
 	manySmall, leastGrowth = 32, 8
 	// An output is written again once one in wastedOneIn of its rows has gone.
-	wastedOneIn = 3
+	// Readers still decode those rows, and this keeps their cost under 1.3 times that of the others.
+	wastedOneIn = 7
+	// Or once so many statements have deleted from it, since its readers merge their vectors and its table's log keeps their commits.
+	mostVectors = 128
 	// One of at most purgedBytes is written again for any row that has gone, but not before it is purgedAfter old.
 	purgedBytes, purgedAfter = 64 << 20, 7 * 24 * time.Hour
 	// One compaction takes about batchBytes, so that little is lost if it gives way. Its job's record names at most mostSegments.
@@ -47,7 +52,8 @@ func (o output) bytes() int64 {
 func (o output) isWasteful() bool {
 	rows, bytes := o.sum()
 	gone := o.Written - rows
-	return gone > 0 && (gone*wastedOneIn >= o.Written || bytes <= purgedBytes && o.age >= purgedAfter)
+	hasManyVectors := slices.ContainsFunc(o.Segments, func(s ledger.LiveSegment) bool { return len(s.Vectors) >= mostVectors })
+	return gone > 0 && (gone*wastedOneIn >= o.Written || hasManyVectors || bytes <= purgedBytes && o.age >= purgedAfter)
 }
 
 // isScattered reports whether a query of one partition must read far more of its files than if they were sorted, as a compaction's are.
@@ -69,19 +75,59 @@ func (o output) partitions() map[string]bool {
 	return names
 }
 
-// choose gives the segments of a table's next compaction, if it needs one.
-func choose(outputs []output) []ledger.SegmentID {
-	if small := mergeable(outputs); len(small) > 0 {
-		return batchOf(batchBytes, small...)
-	}
-	for _, o := range outputs {
-		if o.isScattered() { // sorting a part of it would leave each partition in as many batches
-			return batchOf(o.bytes(), o)
-		} else if o.isWasteful() {
-			return batchOf(batchBytes, o)
+// A compaction is some segments, and the columns by which to sort their rows.
+type compaction struct {
+	segments []ledger.SegmentID
+	order    []string
+}
+
+// choose gives a table's next compaction, which has no segments if it needs none.
+//
+// Outputs that are divided by a key are read at their homes, and so is any output in the order of its own rows. Both homes then
+// write the new file from what they have. Only small outputs, and those that must be sorted by partition, cross a link.
+func choose(outputs []output, partitionBy []string) compaction {
+	for i, o := range outputs {
+		switch key := o.Segments[0].DividedBy; {
+		case o.isScattered(): // sorting a part of it would leave each partition in as many batches
+			return compaction{batchOf(o.bytes(), o), partitionBy}
+		case !o.isWasteful():
+		case key == "" || slices.Contains(partitionBy, key):
+			return compaction{batchOf(batchBytes, o), []string{piece.RowColumn}}
+		default:
+			return compaction{batchOf(batchBytes, o.withChanges(outputs[i+1:])...), []string{key}}
 		}
 	}
-	return nil
+	small := mergeable(outputs)
+	if key := commonKey(small); key != "" && len(partitionBy) == 0 {
+		return compaction{batchOf(batchBytes, small...), []string{key}}
+	}
+	return compaction{batchOf(batchBytes, small...), partitionBy}
+}
+
+// withChanges adds the later and smaller outputs that are divided by the same key, and have no other partitions. So a table that is merged into becomes one output again.
+func (o output) withChanges(later []output) []output {
+	all, partitions := []output{o}, o.partitions()
+	for _, other := range later {
+		isWithin := !slices.ContainsFunc(slices.Collect(maps.Keys(other.partitions())), func(name string) bool { return !partitions[name] })
+		if isWithin && !o.doubted && !other.doubted && other.Segments[0].DividedBy == o.Segments[0].DividedBy && other.bytes() <= o.bytes() {
+			all = append(all, other)
+		}
+	}
+	return all
+}
+
+// commonKey names the column that divides most bytes of some outputs, if one does.
+func commonKey(outputs []output) string {
+	byKey, all := map[string]int64{}, int64(0)
+	for _, o := range outputs {
+		byKey[o.Segments[0].DividedBy], all = byKey[o.Segments[0].DividedBy]+o.bytes(), all+o.bytes()
+	}
+	for key, bytes := range byKey {
+		if 2*bytes > all {
+			return key
+		}
+	}
+	return ""
 }
 
 func smallOnes(outputs []output) (small []output) {

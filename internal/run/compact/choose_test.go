@@ -41,7 +41,7 @@ func TestWhichOutputsAreWrittenAgain(t *testing.T) {
 		"a third of a vast one, by batches":     {having(made(1, 100, 1, 200<<20), 10_000<<20, 0), 3},
 		"every file has every day, all at once": {made(1, 100, 365, 1<<20), 100},
 	} {
-		if got := len(choose([]output{c.output})); got != c.segments {
+		if got := len(choose([]output{c.output}, nil).segments); got != c.segments {
 			t.Errorf("%s: %d segments are chosen, not %d", name, got, c.segments)
 		}
 	}
@@ -53,7 +53,7 @@ func TestAnOutputThatMayLackRowsIsMergedWithNoOther(t *testing.T) {
 		outputs = append(outputs, made(commit, 1, 1, 100))
 	}
 	outputs[5].doubted = true
-	if chosen := choose(outputs); len(chosen) != len(outputs)-1 || slices.Contains(chosen, ledger.SegmentID{Commit: 5}) {
+	if chosen := choose(outputs, nil).segments; len(chosen) != len(outputs)-1 || slices.Contains(chosen, ledger.SegmentID{Commit: 5}) {
 		t.Fatal(chosen)
 	}
 }
@@ -66,7 +66,7 @@ func TestThousandsOfUnevenInsertsLeaveFewSmallOutputsAndAreSeldomWrittenAgain(t 
 		for day := range int64(3650) {
 			outputs = append(outputs, made(2*day, 1, 1, 1+int64(dice.ExpFloat64()*float64(usual))))
 			added += outputs[len(outputs)-1].Written
-			chosen, merged := choose(outputs), int64(0)
+			chosen, merged := choose(outputs, nil).segments, int64(0)
 			outputs = slices.DeleteFunc(outputs, func(o output) bool {
 				goes := slices.Contains(chosen, o.Segments[0].ID)
 				if goes {
@@ -92,7 +92,7 @@ func TestDaysThatEachHaveOneOutputAreMergedOnlyIfTiny(t *testing.T) {
 			outputs = append(outputs, made(day, 1, 1, bytes))
 			outputs[day].Segments[0].Partitions[0].Name = fmt.Sprint(day)
 		}
-		if got := len(choose(outputs)); got != want {
+		if got := len(choose(outputs, nil).segments); got != want {
 			t.Errorf("%d days of %d bytes are merged", got, bytes)
 		}
 	}

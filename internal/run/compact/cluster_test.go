@@ -62,7 +62,7 @@ func (c twin) overwrite(site piece.Site, query string) *api.Job {
 	return c.run(site, "INSERT OVERWRITE daily PARTITION (day) "+query)
 }
 
-// grow gives the table segments of every kind, from all of some sites: plain, with replaced days, with markers, and one file twice.
+// grow gives the table segments of every kind, from all of some sites: plain, with replaced days, with markers, with small and large vectors, and one file twice.
 func (c twin) grow(sites ...piece.Site) {
 	c.both(sites[0], "CREATE TABLE daily PARTITIONED BY (day) AS "+rowsOf(0, 29, 0))
 	for i, site := range sites {
@@ -70,6 +70,9 @@ func (c twin) grow(sites ...piece.Site) {
 		c.overwrite(site, rowsOf(i, i, 1))
 		c.both(site, fmt.Sprintf("DELETE FROM daily WHERE id = %d", 1000+100*i))
 	}
+	c.both(sites[0], "INSERT INTO daily SELECT DATE '2027-03-01' + range::INTEGER % 2, -range, 'n' || range FROM range(1, 60000)")
+	c.both(sites[len(sites)-1], "UPDATE daily SET note = note || '!' WHERE id % 23 = -1")
+	c.both(sites[len(sites)/2], "DELETE FROM daily WHERE id % 23 = -2 OR id = 3001")
 }
 
 // check reads the table by a job, directly, and as a download.

@@ -1,7 +1,7 @@
 // Package compact merges the small segments of SQL tables, and frees the files of rows that have been overwritten or deleted.
 //
 // A compaction is a job of the table's owner, at a priority that gets only what other jobs leave idle. It always yields: no statement
-// waits for it or fails because of it, and it is cancelled if one has replaced any of its rows (ledger/segment_publish.go).
+// waits for it or fails because of it, and it is cancelled if one has changed any of its rows, or may yet (ledger/segment_publish.go).
 // One site's lead begins them. It remembers nothing that matters, and two at once only waste work. See journal/segments.md.
 package compact
 
@@ -109,15 +109,15 @@ func (c Compactor) tend(ctx context.Context, d ledger.Definition, p *progress, n
 	if err != nil {
 		return err
 	}
-	segments := choose(outputs)
-	if len(segments) == 0 {
+	next := choose(outputs, d.PartitionBy)
+	if len(next.segments) == 0 {
 		*p = progress{tidyVersion: table.Version, tidyAt: now}
 		return nil
 	}
 	if policy, err := keep.ReadPolicy(ctx, from); err != nil || p.waited(table.Version, now) < policy.Replaced {
 		return err
 	}
-	p.job, err = c.begin(ctx, table.Compaction(d, segments))
+	p.job, err = c.begin(ctx, table.Compaction(d, next.segments, next.order))
 	return err
 }
 
@@ -150,9 +150,10 @@ func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnap
 	for i := range kept {
 		jobs[kept[i].Attempt] = &kept[i]
 	}
+	isDoubted := func(a piece.Owner) bool { return jobs[a] != nil && len(jobs[a].Partial)+len(driver.DoubtsOf(*jobs[a])) > 0 }
 	for _, live := range table.Outputs() {
 		if j := jobs[live.Segments[0].Attempt]; j != nil {
-			outputs = append(outputs, output{live, from.Now().Sub(j.Ended), len(j.Partial)+len(driver.DoubtsOf(*j)) > 0})
+			outputs = append(outputs, output{live, from.Now().Sub(j.Ended), slices.ContainsFunc(live.Needs(), isDoubted)})
 		}
 	}
 	return outputs, err

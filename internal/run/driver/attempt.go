@@ -189,7 +189,7 @@ func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*j
 	c := &job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall, SolvesApartAbove: fewSites,
 		Pin: pin, Holders: holdersOf(tables), Versions: map[string]int64{},
-		Rank: rankOf(j),
+		Rank: rankOf(j), Frugal: j.Does(ledger.Compact),
 	}
 	if !j.Deadline.IsZero() {
 		c.Deadline = max(1, min(j.Deadline.Sub(a.term.Ledger.Now()), farthestDeadline)+time.Since(a.term.began))
@@ -212,7 +212,7 @@ func holdersOf(tables []tabledb.Table) map[string][]piece.Site {
 
 // Query is what a job is planned from.
 func Query(spec ledger.Spec, tables []tabledb.Table) plan.Query {
-	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil, PartitionBy: spec.PartitionBy()}
+	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone, User: spec.User, MakesTable: spec.Creates != nil, PartitionBy: spec.PartitionBy(), Target: spec.Target()}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns, Cutoff: t.Cutoff}
 		for _, h := range t.Holdings() {

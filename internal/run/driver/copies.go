@@ -170,6 +170,9 @@ func unitSizes(table *tabledb.Table) map[piece.Unit]int64 {
 // forSide is offer for a side of a stage. It gives a zero offer if the side's table has no copy.
 func (f *copyFinder) forSide(ctx context.Context, table *tabledb.Table, stage *piece.Stage, side int, withParts bool) job.Offer {
 	keys := f.keys(ctx, table)
+	if stage.LeadsByRow(side) {
+		keys = append(keys, piece.RowColumn)
+	}
 	if len(keys) == 0 {
 		return job.Offer{}
 	} else if why := slicing.WhyNoCopy(stage, side); why != "" {

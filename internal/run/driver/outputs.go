@@ -67,9 +67,10 @@ func (f *outputFinder) offer(ctx context.Context, table *tabledb.Table, scan *pi
 		stored = append(stored, column.Name)
 	}
 	var divided []piece.Owner
+	byRow := scan.Numbered && key == piece.RowColumn
 	for attempt, files := range scanned {
 		offer.Pin(piece.Unit{Load: attempt}, sizeOf(files), piece.FilterMatch{})
-		if sqltext.SameName(files[0].DividedBy, key) && sizeOf(files) >= leastDivided {
+		if (byRow || sqltext.SameName(files[0].DividedBy, key)) && sizeOf(files) >= leastDivided {
 			divided = append(divided, attempt)
 		}
 	}
@@ -77,6 +78,9 @@ func (f *outputFinder) offer(ctx context.Context, table *tabledb.Table, scan *pi
 		return cmp.Or(cmp.Compare(offer.Eligible[piece.Unit{Load: b}], offer.Eligible[piece.Unit{Load: a}]), cmp.Compare(a, b))
 	})
 	for attempt, parts := range f.alike(ctx, divided) {
+		if byRow {
+			parts = ledger.ByRow(parts, ledger.FilesByOutput(*table)[attempt])
+		}
 		slice := piece.Slice{Attempt: attempt, Units: []piece.Unit{{Load: attempt}}}
 		offer.Slices = append(offer.Slices, job.Published{Slice: slice, Parts: onlyAmong(parts, scanned[attempt]), Stored: stored})
 	}
@@ -100,13 +104,13 @@ func (f *outputFinder) scanned(ctx context.Context, table *tabledb.Table, scan *
 
 // onlyAmong gives an output's parts, with no rows in those that are not among some files.
 func onlyAmong(parts []piece.Part, files []piece.Split) []piece.Part {
-	left := map[piece.File]int{}
+	among := map[int]bool{}
 	for _, file := range files {
-		left[file.File]++
+		among[file.Part] = true
 	}
 	parts = slices.Clone(parts)
-	for i, part := range parts {
-		if left[part.File]--; left[part.File] < 0 {
+	for i := range parts {
+		if !among[i] {
 			parts[i].Rows, parts[i].Size = 0, 0
 		}
 	}

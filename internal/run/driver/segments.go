@@ -110,8 +110,8 @@ func scansOn(stages []piece.Stage, table string) (scans []*piece.Scan) {
 }
 
 // written describes the attempt's output as segments. It gives a refusal if that can be none.
-func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
-	req, err := a.censusRequest(m.Columns)
+func (a *attempt) written(j ledger.Job, rules tabledb.Rules, m piece.Manifest) (ledger.Written, error) {
+	req, err := censusRequest(j, rules, m.Columns)
 	if err != nil {
 		return ledger.Written{}, err
 	}
@@ -137,7 +137,11 @@ func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
 	} else if err != nil {
 		return ledger.Written{}, err
 	}
-	w, err := writtenBy(a.record.Spec, m.Parts, censuses)
+	w, err := writtenBy(a.record.Spec, m.Parts, censuses, req.Deletes)
+	if err == nil {
+		// The doubts of a statement pass to the readers of the rows that it left, so its record must stay for as long as its vectors.
+		w.Dead, err = deadOf(censuses, len(j.Partial)+len(DoubtsOf(j)) == 0)
+	}
 	for i := range w.Adds {
 		w.Adds[i].DividedBy = m.DividedBy
 	}
@@ -146,21 +150,23 @@ func (a *attempt) written(m piece.Manifest) (ledger.Written, error) {
 	return w, err
 }
 
-// censusRequest leaves out the columns whose values must stay at some sites, since the ledger is at all.
-func (a *attempt) censusRequest(output []piece.Column) (req kernel.CensusRequest, err error) {
+// asPinned reads the job's record again, since its pin may have added to its lineage, and the rules of residency.
+func (a *attempt) asPinned() (j ledger.Job, rules tabledb.Rules, err error) {
 	book := a.term.Ledger.Local()
-	j, err := book.Job(a.ctx, a.record.ID) // its pin may have added to its lineage
+	j, err = book.Job(a.ctx, a.record.ID)
 	if err == nil && (j.Attempt != a.record.Attempt || j.State == ledger.Waiting) {
 		book = a.term.Ledger
 		j, err = book.Job(a.ctx, a.record.ID)
 	}
-	if err != nil {
-		return req, err
+	if err == nil {
+		rules, err = ledger.ResidencyOf(book).Rules(a.ctx)
 	}
-	rules, err := ledger.ResidencyOf(book).Rules(a.ctx)
-	if err != nil {
-		return req, err
-	}
+	j.Attempt, j.Epoch = a.record.Attempt, a.record.Epoch // which the ledger checks
+	return j, rules, err
+}
+
+// censusRequest leaves out the columns whose values must stay at some sites, since the ledger is at all.
+func censusRequest(j ledger.Job, rules tabledb.Rules, output []piece.Column) (req kernel.CensusRequest, err error) {
 	columns, regions := j.TableColumns(output), ledger.RegionsOf(rules, j)
 	if req.PartitionBy, err = piece.PartitionColumns(ledger.AsStored(columns), j.PartitionBy()); err != nil {
 		return req, refusal{err}
@@ -171,6 +177,7 @@ func (a *attempt) censusRequest(output []piece.Column) (req kernel.CensusRequest
 		}
 	}
 	req.Marked, req.Bounded = j.Does(ledger.Rewrite), slices.Clone(req.PartitionBy)
+	req.Deletes = slices.ContainsFunc(output[len(columns):], func(c piece.Column) bool { return c.Name == piece.DeadColumn })
 	for _, c := range columns {
 		isListed := slices.ContainsFunc(req.PartitionBy, func(by piece.Column) bool { return by.Name == c.Name })
 		if !isListed && c.Collation == "" && !regions.Of(c.Name).Restricts() {
@@ -184,7 +191,7 @@ var errManyPartitions = refusal{fmt.Errorf("a statement may write %d partitions,
 	"partition the table by a column with fewer or shorter values", piece.MostPartitions, piece.MostPartitionBytes, piece.MostNameBytes)}
 
 // writtenBy works out a statement's edit from the census of each of its parts.
-func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census) (w ledger.Written, _ error) {
+func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census, byRow bool) (w ledger.Written, _ error) {
 	replaces, places, nameBytes := map[string]bool{}, 0, 0
 	for i, part := range parts {
 		segment, counted := ledger.Segment{Part: i, File: part.File, FileRows: part.Rows, Bounds: censuses[i].Bounds}, int64(0)
@@ -192,7 +199,7 @@ func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census) (w
 			if _, seen := replaces[p.Name]; !seen {
 				nameBytes += len(p.Name)
 			}
-			replaces[p.Name] = replaces[p.Name] || p.Markers > 0 || spec.Does(ledger.OverwriteGiven)
+			replaces[p.Name] = replaces[p.Name] || p.Markers > 0 && !byRow || spec.Does(ledger.OverwriteGiven)
 			if len(replaces) > piece.MostPartitions || len(p.Name) > piece.MostPartitionBytes || nameBytes > piece.MostNameBytes {
 				return w, errManyPartitions
 			}
@@ -217,6 +224,33 @@ func writtenBy(spec ledger.Spec, parts []piece.Part, censuses []piece.Census) (w
 		w.Absorbs, w.Changed = spec.Writes.Segments, 0
 	}
 	return w, nil
+}
+
+// deadOf gathers, by segment, the rows that a statement's parts delete. It may give their bitmaps, if those are small.
+func deadOf(censuses []piece.Census, mayInline bool) (dead []ledger.Deleted, err error) {
+	byPlace, bitmaps, bytes := map[int]*ledger.Deleted{}, map[int][][]byte{}, 0
+	for part, census := range censuses {
+		for _, d := range census.Deletes {
+			if byPlace[d.Place] == nil {
+				byPlace[d.Place] = &ledger.Deleted{Vector: piece.Vector{First: part, Place: d.Place}, Partitions: map[string]int64{}}
+			}
+			one := byPlace[d.Place]
+			for _, p := range d.Partitions {
+				one.Rows, one.Partitions[p.Name] = one.Rows+p.Rows, one.Partitions[p.Name]+p.Rows
+			}
+			one.Last, bitmaps[d.Place], bytes = part, append(bitmaps[d.Place], d.Bitmap), bytes+len(d.Bitmap)
+			mayInline = mayInline && d.Bitmap != nil && bytes <= site.MostInlineBytes
+		}
+	}
+	for _, place := range slices.Sorted(maps.Keys(byPlace)) {
+		if mayInline {
+			if byPlace[place].Bitmap, err = site.Union(bitmaps[place], byPlace[place].Rows); err != nil {
+				return nil, refusal{err}
+			}
+		}
+		dead = append(dead, *byPlace[place])
+	}
+	return dead, nil
 }
 
 // ownFilters gives those of the job's scans of the table that it writes to.
@@ -245,7 +279,11 @@ func (a *attempt) writer(m piece.Manifest, finalStatus []byte) (func(context.Con
 			return book.Publish(ctx, j.Attempt, j.Epoch, m, finalStatus, undelayed...)
 		}, nil
 	}
-	written, err := a.written(m)
+	j, rules, err := a.asPinned()
+	if err != nil {
+		return nil, err
+	}
+	written, err := a.written(j, rules, m)
 	return func(ctx context.Context, undelayed []string) (ledger.Job, error) {
 		return ledger.SegmentsOf(book).Publish(ctx, j, m, finalStatus, written, undelayed...)
 	}, err

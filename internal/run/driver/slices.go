@@ -100,7 +100,7 @@ func (f *SliceFinder) hasOwnSeries() bool {
 //
 // The sides read either their own slices or their tables' copies, whichever leaves less to send. The two have different homes.
 func (f *SliceFinder) Offers(ctx context.Context, stage *piece.Stage, small bool) []job.Offer {
-	if small && !f.hasAnySeries([]piece.Stage{*stage}) && !f.hasCopies(ctx) {
+	if small && !f.hasAnySeries([]piece.Stage{*stage}) && !f.hasCopies(ctx) && (len(stage.Sides) == 0 || !stage.LeadsByRow(0)) {
 		if f.scannedBytes(stage) < waves.LeastBytes {
 			return nil
 		}

@@ -24,15 +24,21 @@ const censusMethod = "site.Census"
 var ErrNoCensus = errors.New("DuckDB cannot find the partitions and bounds of the statement's rows")
 
 // ServeCensus answers TakeCensus on the node's port.
-func ServeCensus(m *mesh.Mesh, files *store.Store, pool *kernel.Pool) {
+func ServeCensus(m *mesh.Mesh, files *store.Store, pool *kernel.Pool, vectors *Vectors) {
 	mesh.Serve(m, censusMethod, func(ctx context.Context, req *kernel.CensusRequest) (*piece.Census, error) {
+		if deletes, known := vectors.cache.get(req.File.Hash); known && req.OnlyDeletes {
+			return &piece.Census{Deletes: deletes}, nil
+		}
 		loan, held := files.Borrow(req.File.Hash)
 		if !held {
 			return nil, store.ErrMissing
 		}
 		census, err := kernel.TakeCensus(ctx, pool, loan.Path, *req)
+		if err == nil && req.Deletes {
+			vectors.cache.add(req.File.Hash, census.Deletes)
+		}
 		if err == nil {
-			return &census, nil
+			return withoutLargeBitmaps(census, req), nil
 		}
 		// DuckDB's words may have values that must not leave the site.
 		slog.Warn("find the partitions of a part", "part", req.File.Hash, "err", err)
@@ -41,6 +47,17 @@ func ServeCensus(m *mesh.Mesh, files *store.Store, pool *kernel.Pool) {
 		}
 		return nil, errors.New("its log says why it failed")
 	})
+}
+
+// withoutLargeBitmaps spares the links those that a driver would not put into the ledger.
+func withoutLargeBitmaps(census piece.Census, req *kernel.CensusRequest) *piece.Census {
+	if !req.OnlyDeletes && bitmapBytes(census.Deletes) > MostInlineBytes {
+		census.Deletes = slices.Clone(census.Deletes)
+		for i := range census.Deletes {
+			census.Deletes[i].Bitmap = nil
+		}
+	}
+	return &census
 }
 
 // TakeCensus asks the holders of an attempt's part until one answers. It begins with this node's site.

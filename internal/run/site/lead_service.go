@@ -36,10 +36,11 @@ const (
 
 // A LeadService answers the calls to a site's lead. It turns callers away unless Lead is running.
 type LeadService struct {
-	mesh   *mesh.Mesh
-	ledger *ledger.Ledger
-	pool   *kernel.Pool
-	term   atomic.Pointer[leadership]
+	mesh    *mesh.Mesh
+	ledger  *ledger.Ledger
+	pool    *kernel.Pool
+	vectors *Vectors
+	term    atomic.Pointer[leadership]
 }
 
 // A leadership is one unbroken term as the lead.
@@ -77,8 +78,8 @@ type follower struct {
 }
 
 // NewLeadService offers the lead's services on the node's port.
-func NewLeadService(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *LeadService {
-	o := &LeadService{mesh: m, ledger: l, pool: pool}
+func NewLeadService(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool, vectors *Vectors) *LeadService {
+	o := &LeadService{mesh: m, ledger: l, pool: pool, vectors: vectors}
 	mesh.AcceptStreams(m, workService, func(s *mesh.Stream[lead.Directive, lead.News]) {
 		if t := o.term.Load(); t != nil && s.Peer().Site() == m.Self().Site() {
 			t.hearNode(&follower{Stream: s})

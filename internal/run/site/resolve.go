@@ -98,6 +98,9 @@ func (t *leadership) splits(r lead.Resolve, sliced [][]piece.Unit) (bySide [][]p
 			}
 			return !errors.Is(unread, splitlist.ErrMalformed) && t.worthAnotherTry(ctx, r.Attempt, unread)
 		})
+		if err == nil {
+			err = t.vectors.Resolve(t.ctx, bySide[s], side.Scan.Numbered)
+		}
 		if err != nil {
 			return nil, side.Scan.Table, err
 		}

@@ -160,7 +160,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		excerpts, err = w.fetchExcerpts(ctx, &t, &task)
 	} else {
 		read, err = w.gather(ctx, &t, borrower, t.Inputs)
-		task.Inputs, task.Hidden, task.Mask, task.Stored = paths(read), t.Hidden, t.Mask, t.Stored
+		task.Inputs, task.Hidden, task.Masks, task.Stored = paths(read), t.Hidden, t.Masks, t.Stored
 	}
 	if t.Sliced != nil {
 		task.Inputs, task.Slices = lead.Apart(t.Sliced, task.Inputs)

@@ -39,6 +39,8 @@ type Config struct {
 	Nice int
 	// Locate lists the live nodes of a site that hold each file.
 	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
+	// Resolve is site.Vectors.Resolve.
+	Resolve func(ctx context.Context, segments []piece.Split, numbered bool) error
 }
 
 // A Selector is safe for concurrent use.

@@ -61,6 +61,10 @@ func (s *Selector) run(ctx context.Context, req *Request, dir string) (out kerne
 	if err := s.fetch(ctx, req.Part, input); err != nil {
 		return out, err
 	}
+	segment := []piece.Split{{Mask: req.Mask}}
+	if err := s.Resolve(ctx, segment, false); err != nil {
+		return out, err
+	}
 	exceeded := func(r piece.Resource, limit int64, byDefault string) error {
 		why := piece.Allowance{Policy: req.Limits}.Exceeded(r, limit, "one part of the table needed more", byDefault)
 		return connect.NewError(connect.CodeResourceExhausted, errors.New(why))
@@ -73,7 +77,7 @@ func (s *Selector) run(ctx context.Context, req *Request, dir string) (out kerne
 	defer cancel()
 	room := max(leastSpill, s.Store.Free()/2/slots)
 	mostSpill := min(cmp.Or(req.Limits[piece.Spill], room), room)
-	task := kernel.Task{Op: kernel.Reduce, Unshuffled: true, Publish: true, Stage: &req.Stage, Inputs: []string{input}, Mask: req.Mask, Dir: dir}
+	task := kernel.Task{Op: kernel.Reduce, Unshuffled: true, Publish: true, Stage: &req.Stage, Inputs: []string{input}, Masks: piece.Masks{}.With(0, segment[0].Mask), Dir: dir}
 	task.Guard = func(written int64) (int64, error) {
 		if written > mostSpill {
 			return 0, exceeded(piece.Spill, mostSpill, "an eighth of that node's free space")

@@ -177,7 +177,7 @@ func (d directReads) SelectPart(ctx context.Context, req *api.SelectPartRequest,
 	}
 	columns, mask := manifest.Columns, (*piece.Mask)(nil)
 	if req.Segment != nil {
-		if columns, mask, err = maskOf(ctx, d.Ledger.Local(), id, req.Segment); err != nil {
+		if columns, mask, err = d.maskOf(ctx, id, int(req.Index), req.Segment); err != nil {
 			return err
 		}
 	}

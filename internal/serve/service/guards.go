@@ -55,7 +55,7 @@ func checkWholePart(ctx context.Context, s *Service, req *api.ReadPartRequest) e
 func checkSelectedPart(ctx context.Context, s *Service, req *api.SelectPartRequest) error {
 	var mask *piece.Mask
 	if req.Segment != nil {
-		mask = &piece.Mask{Partitions: req.Segment.Partitions, Only: req.Segment.Only}
+		mask = &piece.Mask{Partitions: req.Segment.Partitions, Only: req.Segment.Only, Deleted: req.Segment.Deleted}
 	}
 	return checkPart(ctx, s, tabledb.JobID(req.Job), int(req.Index), mask)
 }

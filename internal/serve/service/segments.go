@@ -4,11 +4,13 @@ package service
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"braid/api"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/run/driver"
 )
@@ -93,7 +95,7 @@ func blankOf(ctx context.Context, from *ledger.Ledger, id tabledb.JobID) ([]*api
 func segmentOf(p ledger.SegmentPart) *api.Part {
 	id, _ := tabledb.JobOf(p.Attempt)
 	part := partOf(p.Part)
-	part.Segment = &api.Segment{Job: string(id), Index: int32(p.Index), Masked: p.Mask.OrNil() != nil, Partitions: p.Mask.Partitions, Only: p.Mask.Only}
+	part.Segment = &api.Segment{Job: string(id), Index: int32(p.Index), Masked: p.Mask.OrNil() != nil, Partitions: p.Mask.Partitions, Only: p.Mask.Only, Deleted: p.Mask.Deleted}
 	return part
 }
 
@@ -125,10 +127,16 @@ func outputOfTable(ctx context.Context, s *Service, from *ledger.Ledger, table s
 }
 
 // maskOf gives the columns of the table that a job wrote to, and the mask that a client asks for. Any mask only leaves rows out.
-func maskOf(ctx context.Context, from *ledger.Ledger, id tabledb.JobID, segment *api.Segment) ([]piece.Column, *piece.Mask, error) {
-	ctx, cancel := patiently(ctx)
+func (d directReads) maskOf(ctx context.Context, id tabledb.JobID, part int, segment *api.Segment) ([]piece.Column, *piece.Mask, error) {
+	reading, cancel := patiently(ctx)
 	defer cancel()
-	columns, mask, err := ledger.SegmentsOf(from).FormOf(ctx, id)
+	columns, mask, err := ledger.SegmentsOf(d.Ledger.Local()).FormOf(reading, id, part, segment.Deleted)
+	if errors.Is(err, core.ErrNotFound) { // the nearest voter may be behind
+		columns, mask, err = ledger.SegmentsOf(d.Ledger).FormOf(reading, id, part, segment.Deleted)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	mask.Partitions, mask.Only = segment.Partitions, segment.Only
-	return columns, mask.OrNil(), err
+	return columns, mask.OrNil(), nil
 }

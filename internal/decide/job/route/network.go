@@ -90,7 +90,7 @@ func (c *cluster) newNetwork(awaited rules.SiteSet) *network {
 				links[to] = place.Link{}
 			}
 			slots := min(n.sites[from].Compute, n.sites[to].Compute) / spareRate
-			links[to].Plain = !order.PriceOfCores(links[to].Rate, slots).Buys(order.Packing)
+			links[to].Plain = !c.config.Frugal && !order.PriceOfCores(links[to].Rate, slots).Buys(order.Packing)
 		}
 	}
 	c.addOtherJobs(n)

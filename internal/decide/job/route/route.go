@@ -46,7 +46,8 @@ type Config struct {
 	Without                            place.Parts
 	Frozen, Unpacked, Unasked, Patient bool
 	Cheapest                           bool
-	// Deadline is as in job.Config.
+	// Deadline and Frugal are as in job.Config.
+	Frugal   bool
 	Deadline time.Duration
 	// SolvesApart says that the caller will solve the router's Drafts. Otherwise each is solved within a decision.
 	SolvesApart bool
