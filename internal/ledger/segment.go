@@ -10,6 +10,7 @@ package ledger
 // See journal/segments.md.
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strings"
@@ -43,6 +44,10 @@ type SegmentID struct {
 	Part   int   `cbor:"2,keyasint,omitempty"`
 }
 
+func (id SegmentID) compare(other SegmentID) int {
+	return cmp.Or(cmp.Compare(id.Commit, other.Commit), cmp.Compare(id.Part, other.Part))
+}
+
 // An Edit is what one statement does to a table's segments.
 type Edit struct {
 	Adds []Segment `cbor:"1,keyasint,omitempty"`
@@ -50,7 +55,7 @@ type Edit struct {
 	Replaces []string `cbor:"2,keyasint,omitempty"`
 	// Absorbs lists the segments whose rows a compaction has moved into its own.
 	Absorbs []SegmentID `cbor:"3,keyasint,omitempty"`
-	// Deletes takes single rows out of earlier segments, and DeletesIn names those rows' partitions.
+	// Deletes takes single rows out of earlier segments, in their order, and DeletesIn names those rows' partitions.
 	Deletes   []Deletion `cbor:"4,keyasint,omitempty"`
 	DeletesIn []string   `cbor:"5,keyasint,omitempty"`
 }

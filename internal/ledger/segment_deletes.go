@@ -180,10 +180,10 @@ func (g tableLog) vectorsOf(attempt piece.Owner, part int, deleted int64) (vecto
 	if i < 0 || deleted == 0 {
 		return nil, deleted == 0
 	}
-	id := SegmentID{g.commits[i].number, part}
-	for _, d := range deletionsUpTo(g.commits, g.Version)[id] {
-		if deleted > 0 {
-			vectors = append(vectors, d.vector())
+	for id := (SegmentID{g.commits[i].number, part}); i < len(g.commits) && deleted > 0; i++ {
+		c := &g.commits[i]
+		if at, found := slices.BinarySearchFunc(c.Edit.Deletes, id, func(d Deletion, id SegmentID) int { return d.Segment.compare(id) }); found {
+			vectors = append(vectors, deletion{&c.Edit.Deletes[at], c}.vector())
 			deleted -= vectors[len(vectors)-1].Rows
 		}
 	}

@@ -3,7 +3,6 @@ package ledger
 // This file describes what a statement does to a table that was made in SQL.
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -186,9 +185,7 @@ func (s *TableSnapshot) Places(ids []SegmentID) []int { return placesOf(s.Segmen
 
 func placesOf(segments []LiveSegment, ids []SegmentID) (places []int) {
 	for _, id := range ids {
-		if i, found := slices.BinarySearchFunc(segments, id, func(s LiveSegment, id SegmentID) int {
-			return cmp.Or(cmp.Compare(s.ID.Commit, id.Commit), cmp.Compare(s.ID.Part, id.Part))
-		}); found {
+		if i, found := slices.BinarySearchFunc(segments, id, func(s LiveSegment, id SegmentID) int { return s.ID.compare(id) }); found {
 			places = append(places, i)
 		}
 	}

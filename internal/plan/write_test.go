@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnUpsertKeepsEachColumnsLineage(t *testing.T) {
-	statement := *must(ddl.Parse("MERGE INTO o USING c ON o.email = c.email WHEN MATCHED THEN UPDATE SET n = id, email = c.email " +
+	statement := *must(ddl.Parse("MERGE INTO o USING c ON o.email = c.email WHEN MATCHED AND c.email > 'a' THEN UPDATE SET n = id, email = c.email " +
 		"WHEN NOT MATCHED THEN INSERT VALUES (id, email)"))
 	statement.Schema = "main"
 	req := dml.Request{Statement: statement, Columns: lineageTables[1].Columns, PartitionedBy: []string{"n"}}

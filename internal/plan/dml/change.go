@@ -142,7 +142,7 @@ func (c changer) after(column int, actions []action) string {
 // A lone action needs no struct. Its columns then keep their own lineage, so a residency rule for one does not spread to the others.
 func (c changer) decided(b branch) string {
 	old, oldNames := c.oldRow(b.when != ddl.OnlyInSource)
-	computed, where := b.chosen(c.outcome(b.assigns))
+	computed := b.chosen(c.outcome(b.assigns))
 	names, selected := own("outcome"), unpacked(b.assigns)
 	if a := b.actions[0]; len(b.actions) == 1 {
 		values := each(b.assigns, func(i int) string { return c.orNull(a.assigned, i) })
@@ -156,7 +156,7 @@ func (c changer) decided(b branch) string {
 	}
 	// The columns are named from outside, since the user's expressions could see an alias.
 	return fmt.Sprintf("SELECT %s, %s FROM (SELECT %s, %s FROM %s WHERE %s) AS found(%[1]s, %[7]s) WHERE %s",
-		oldNames, selected, old, computed, b.from, and(b.partitions, where), names, b.applies())
+		oldNames, selected, old, computed, b.from, and(b.partitions, b.where, b.loneCondition()), names, b.applies())
 }
 
 // oldRow gives a select list of the table's row, or of NULLs if there is none, and the names of those columns in a decided row.

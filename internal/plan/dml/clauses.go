@@ -149,13 +149,20 @@ func (b branch) firstThatApplies(value func(action) string) string {
 	return sql + " END"
 }
 
-// chosen is firstThatApplies for a query that needs no row to which none does. It gives that query's WHERE too.
-// A lone condition goes there, where the planner can make a join of it or skip rows by it.
-func (b branch) chosen(value func(action) string) (expression, where string) {
+// chosen is firstThatApplies for a query that has only the rows which meet the loneCondition.
+func (b branch) chosen(value func(action) string) string {
 	if len(b.actions) == 1 {
-		return value(b.actions[0]), and(b.where, b.actions[0].Condition)
+		return value(b.actions[0])
 	}
-	return b.firstThatApplies(value), and(b.where)
+	return b.firstThatApplies(value)
+}
+
+// loneCondition is that of the only action, if any. It goes into a WHERE, where the planner can make a join of it or skip rows by it.
+func (b branch) loneCondition() string {
+	if len(b.actions) == 1 {
+		return b.actions[0].Condition
+	}
+	return ""
 }
 
 // applies filters the rows of chosen by their clause's number. It also makes sure that an ERROR is computed.

@@ -95,8 +95,8 @@ func (c changer) upserted(key joinKey) string {
 	inner := []string{source + ".*", c.rowNumber() + " AS " + own("dead"), "coalesce(" + c.qualified(key.column) + ", " + partner + ") AS " + own("key")}
 	outer, names := []string{own("dead"), own("key")}, []string{"dead", "shared_key"}
 	decide := func(name string, value func(action) string) {
-		inner = append(inner, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %s END AS %s", c.rowNumber(), matched.firstThatApplies(value), own(name)))
-		outer = append(outer, fmt.Sprintf("CASE WHEN %s IS NULL THEN %s ELSE %s END", own("dead"), inserted.firstThatApplies(value), own(name)))
+		inner = append(inner, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %s END AS %s", c.rowNumber(), matched.chosen(value), own(name)))
+		outer = append(outer, fmt.Sprintf("CASE WHEN %s IS NULL THEN %s ELSE %s END", own("dead"), inserted.chosen(value), own(name)))
 		names = append(names, name)
 	}
 	decide("clause", action.numberOrError)
@@ -104,6 +104,16 @@ func (c changer) upserted(key joinKey) string {
 		decide(newValue(i), func(a action) string { return c.orNull(a.assigned, i) })
 		inner, outer, names = append(inner, c.qualified(i)+" AS "+own(oldValue(i))), append(outer, own(oldValue(i))), append(names, oldValue(i))
 	}
-	joined := fmt.Sprintf("SELECT %s FROM %s LEFT JOIN %s%s", strings.Join(inner, ", "), c.source(), c.target(), c.joinCondition())
-	return fmt.Sprintf("SELECT * FROM (SELECT %s FROM (%s) AS %s) AS found(%s) WHERE clause IS NOT NULL", strings.Join(outer, ", "), joined, source, strings.Join(names, ", "))
+	joined := fmt.Sprintf("SELECT %s FROM %s LEFT JOIN %s%s WHERE %s",
+		strings.Join(inner, ", "), c.source(), c.target(), c.joinCondition(), unless(c.rowNumber()+" IS NULL", matched.loneCondition()))
+	return fmt.Sprintf("SELECT * FROM (SELECT %s FROM (%s) AS %s WHERE %s) AS found(%s) WHERE clause IS NOT NULL",
+		strings.Join(outer, ", "), joined, source, unless(own("dead")+" IS NOT NULL", inserted.loneCondition()), strings.Join(names, ", "))
+}
+
+// unless does not try a condition on the rows that are exempt from it.
+func unless(exempt, condition string) string {
+	if condition == "" {
+		return "true"
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN true WHEN (%s) THEN true ELSE false END", exempt, condition)
 }
