@@ -68,6 +68,9 @@ func (c changer) branchFor(ask syntax.Ask, when ddl.Match) (b branch, err error)
 func (c changer) target() string {
 	alias, names := sqltext.Name(c.Alias), list(c.all(), c.name)
 	numbered := fmt.Sprintf("%s.%s AS %s(%s, %s)", sqltext.Name(c.Statement.Schema), sqltext.Name(c.Statement.Name), alias, names, piece.RowColumn)
+	if c.Describes {
+		numbered = fmt.Sprintf("(SELECT *, CAST(0 AS BIGINT) AS %s FROM %s) AS %s", piece.RowColumn, c.Statement.Target(), alias)
+	}
 	for _, when := range []ddl.Match{ddl.Matched, ddl.OnlyInTarget} {
 		if slices.ContainsFunc(expressionsOf(c.probed.Tree, when), func(e syntax.Node) bool { return readsBare(e, c.Alias) }) && c.place(c.Alias) < 0 && c.sourcePlace(c.Alias) < 0 {
 			fields := list(c.all(), func(i int) string { return c.name(i) + " := " + c.name(i) })

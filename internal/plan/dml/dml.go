@@ -25,6 +25,8 @@ type Request struct {
 	Statement     ddl.Statement
 	Columns       []piece.Column
 	PartitionedBy []string
+	// Describes says that the query is only to be bound, over tables that have no piece.RowColumn, for the types of its parameters.
+	Describes bool
 }
 
 // A Result is a statement's query.

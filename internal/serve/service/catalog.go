@@ -189,6 +189,7 @@ func (s *Service) lookUp(ctx context.Context, spec ledger.Spec, current bool) (_
 		}
 	}
 	query, err := withPreparer(ctx, s, from, &spec, func(p *preparer) (prepared, error) {
+		p.describes = true
 		if err := expandStatement(ctx, p, &spec); err != nil {
 			return prepared{}, err
 		}

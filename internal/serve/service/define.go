@@ -253,7 +253,7 @@ func (d *definer) check(ctx context.Context, made *ledger.Definition) error {
 	if d.Kind == ddl.Schema {
 		return nil
 	}
-	spec, p := d.spec, &preparer{d.service, d.from, maxForesight}
+	spec, p := d.spec, &preparer{Service: d.service, from: d.from, foresight: maxForesight}
 	if d.Kind == ddl.View {
 		spec.SearchPath = append([]string{d.Schema}, spec.SearchPath...)
 	}
@@ -314,7 +314,7 @@ func (d *definer) checkNoCircle(ctx context.Context, view ledger.Definition, new
 	if view.Kind != ddl.View {
 		return nil
 	}
-	spec, p := d.spec, &preparer{d.service, d.from, maxForesight}
+	spec, p := d.spec, &preparer{Service: d.service, from: d.from, foresight: maxForesight}
 	spec.Expanded, spec.SearchPath = view.Query, append([]string{view.Schema}, spec.SearchPath...)
 	if err := p.expand(ctx, &spec, nil); err != nil {
 		return err

@@ -47,6 +47,7 @@ type preparer struct {
 	*Service
 	from      *ledger.Ledger
 	foresight int
+	describes bool // as in dml.Request
 }
 
 // prepare checks a job's query. A new job's spec is given what the query's names stand for, and one that has been recorded keeps that.
@@ -68,10 +69,10 @@ func withPreparer(ctx context.Context, s *Service, nearest *ledger.Ledger, spec 
 		return prepared{}, err
 	}
 	given := *spec
-	query, err := step(&preparer{s, nearest, maxForesight})
+	query, err := step(&preparer{Service: s, from: nearest, foresight: maxForesight})
 	if isRefusal(err) && len(query.tables)+len(spec.Consulted) > 0 && !errors.As(err, new(*plan.Breakdown)) && ctx.Err() == nil {
 		*spec = given
-		return step(&preparer{s, s.Ledger, maxForesight})
+		return step(&preparer{Service: s, from: s.Ledger, foresight: maxForesight})
 	}
 	return query, err
 }

@@ -52,7 +52,7 @@ func (d *definer) rewrite(ctx context.Context, p *preparer) error {
 	if err != nil {
 		return err
 	}
-	w, err := plan.RewriteStatement(ctx, p.Pool, dml.Request{Statement: *d.Statement, Columns: table.Columns, PartitionedBy: table.PartitionBy}, probe)
+	w, err := plan.RewriteStatement(ctx, p.Pool, dml.Request{Statement: *d.Statement, Columns: table.Columns, PartitionedBy: table.PartitionBy, Describes: p.describes}, probe)
 	if err != nil {
 		return err
 	} else if len(w.SQL) > maxExpanded {
