@@ -119,22 +119,28 @@ func (c changer) output(decided string, actions []action) string {
 }
 
 // after is a column's value in a decided row. It is NULL in a marker, so that no value outlives its row there.
+// It depends on the clause only where it must, since it then has the lineage of the clauses' conditions, and so their residency.
 func (c changer) after(column int, actions []action) string {
 	var keepers []string
-	isSet, isCleared := false, false
 	for _, a := range actions {
 		if a.Then == ddl.Update && a.assigned[column] == "" {
 			keepers = append(keepers, fmt.Sprint(a.number))
 		}
-		isSet, isCleared = isSet || a.assigned[column] != "", isCleared || a.deletes()
 	}
+	changes := func(a action) bool {
+		return a.Then == ddl.Update && a.assigned[column] != "" || a.deletes() && !slices.Contains(c.partition, column)
+	}
+	isKept := "clause IN (" + strings.Join(keepers, ", ") + ")"
 	switch {
 	case len(keepers) == 0:
 		return newValue(column)
-	case !isSet && !isCleared:
+	case slices.ContainsFunc(actions, changes):
+	case slices.ContainsFunc(actions, func(a action) bool { return a.Then == ddl.Insert }):
+		isKept = "dead IS NOT NULL"
+	default:
 		return oldValue(column)
 	}
-	return fmt.Sprintf("CASE WHEN clause IN (%s) THEN %s ELSE %s END", strings.Join(keepers, ", "), oldValue(column), newValue(column))
+	return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", isKept, oldValue(column), newValue(column))
 }
 
 // decided is a query for the rows to which a branch does something.
@@ -168,7 +174,12 @@ func (c changer) oldRow(exists bool) (selected, names string) {
 	return list(c.all(), c.qualified) + ", " + c.rowNumber(), names
 }
 
-func (c changer) rowNumber() string { return sqltext.Name(c.Alias) + "." + piece.RowColumn }
+func (c changer) rowNumber() string {
+	if c.Describes {
+		return "CAST(0 AS BIGINT)"
+	}
+	return sqltext.Name(c.Alias) + "." + piece.RowColumn
+}
 
 // oneEach keeps one decided row for each of the table's, and fails if two differ. DuckDB would take either.
 // The key follows from that row, and lets the planner look for them in the stage of the join.

@@ -69,7 +69,7 @@ func (c changer) target() string {
 	alias, names := sqltext.Name(c.Alias), list(c.all(), c.name)
 	numbered := fmt.Sprintf("%s.%s AS %s(%s, %s)", sqltext.Name(c.Statement.Schema), sqltext.Name(c.Statement.Name), alias, names, piece.RowColumn)
 	if c.Describes {
-		numbered = fmt.Sprintf("(SELECT *, CAST(0 AS BIGINT) AS %s FROM %s) AS %s", piece.RowColumn, c.Statement.Target(), alias)
+		return c.Statement.Target()
 	}
 	for _, when := range []ddl.Match{ddl.Matched, ddl.OnlyInTarget} {
 		if slices.ContainsFunc(expressionsOf(c.probed.Tree, when), func(e syntax.Node) bool { return readsBare(e, c.Alias) }) && c.place(c.Alias) < 0 && c.sourcePlace(c.Alias) < 0 {

@@ -94,20 +94,28 @@ func (c changer) upserted(key joinKey) string {
 	partner := source + "." + sqltext.Name(c.probed.Columns[len(matches)+key.source])
 	inner := []string{source + ".*", c.rowNumber() + " AS " + own("dead"), "coalesce(" + c.qualified(key.column) + ", " + partner + ") AS " + own("key")}
 	outer, names := []string{own("dead"), own("key")}, []string{"dead", "shared_key"}
-	decide := func(name string, value func(action) string) {
-		inner = append(inner, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %s END AS %s", c.rowNumber(), matched.chosen(value), own(name)))
-		outer = append(outer, fmt.Sprintf("CASE WHEN %s IS NULL THEN %s ELSE %s END", own("dead"), inserted.chosen(value), own(name)))
+	decide := func(name, ifMatched, ifNot string) {
+		inner = append(inner, fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %s END AS %s", c.rowNumber(), ifMatched, own(name)))
+		outer = append(outer, fmt.Sprintf("CASE WHEN %s IS NULL THEN %s ELSE %s END", own("dead"), ifNot, own(name)))
 		names = append(names, name)
 	}
-	decide("clause", action.numberOrError)
+	decide("clause", matched.chosen(action.numberOrError), inserted.chosen(action.numberOrError))
 	for _, i := range c.all() {
-		decide(newValue(i), func(a action) string { return c.orNull(a.assigned, i) })
+		decide(newValue(i), c.valueBy(matched, i), c.valueBy(inserted, i))
 		inner, outer, names = append(inner, c.qualified(i)+" AS "+own(oldValue(i))), append(outer, own(oldValue(i))), append(names, oldValue(i))
 	}
 	joined := fmt.Sprintf("SELECT %s FROM %s LEFT JOIN %s%s WHERE %s",
 		strings.Join(inner, ", "), c.source(), c.target(), c.joinCondition(), unless(c.rowNumber()+" IS NULL", matched.loneCondition()))
 	return fmt.Sprintf("SELECT * FROM (SELECT %s FROM (%s) AS %s WHERE %s) AS found(%s) WHERE clause IS NOT NULL",
 		strings.Join(outer, ", "), joined, source, unless(own("dead")+" IS NOT NULL", inserted.loneCondition()), strings.Join(names, ", "))
+}
+
+// valueBy is what a branch sets a column to.
+func (c changer) valueBy(b branch, column int) string {
+	if !slices.Contains(b.assigns, column) {
+		return c.orNull(nil, column)
+	}
+	return b.chosen(func(a action) string { return c.orNull(a.assigned, column) })
 }
 
 // unless does not try a condition on the rows that are exempt from it.

@@ -25,6 +25,7 @@ import (
 	"strings"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
 	"braid/internal/plan/syntax"
 )
 
@@ -266,7 +267,9 @@ func (e *expander) withFrom(s scope, from syntax.Node) scope {
 	s.from = maps.Collect(maps.All(s.from))
 	from.Walk(func(n syntax.Node) bool {
 		name, key := n.Text("alias"), ddl.Key{}
-		if n.Text("type") == "BASE_TABLE" && name == "" {
+		// A statement's own table has an alias only so that it can name piece.RowColumn.
+		isTarget := slices.Contains(n.Texts("column_name_alias"), piece.RowColumn) && syntax.Fold(name) == syntax.Fold(n.Text("table_name"))
+		if n.Text("type") == "BASE_TABLE" && (name == "" || isTarget) {
 			name = n.Text("table_name")
 			key, _ = e.resolve(n, s)
 		}

@@ -150,7 +150,9 @@ func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnap
 	for i := range kept {
 		jobs[kept[i].Attempt] = &kept[i]
 	}
-	isDoubted := func(a piece.Owner) bool { return jobs[a] != nil && len(jobs[a].Partial)+len(driver.DoubtsOf(*jobs[a])) > 0 }
+	isDoubted := func(a piece.Owner) bool {
+		return jobs[a] != nil && len(jobs[a].Partial)+len(driver.DoubtsOf(*jobs[a])) > 0
+	}
 	for _, live := range table.Outputs() {
 		if j := jobs[live.Segments[0].Attempt]; j != nil {
 			outputs = append(outputs, output{live, from.Now().Sub(j.Ended), slices.ContainsFunc(live.Needs(), isDoubted)})
