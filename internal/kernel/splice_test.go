@@ -48,7 +48,7 @@ func TestSplicedSplitsKeepTheirValuesAndTheirOrder(t *testing.T) {
 	merged := []string{splits[0].Path}
 	equal(t, r.scanned(columns, Task{Inputs: merged}), want)
 
-	mask := &piece.Mask{Rows: []piece.RowRange{{From: 3, Before: 5}, {From: 58, Before: 64}}}
-	equal(t, r.scanned(columns, Task{Inputs: merged, Mask: mask}), append(want[3:5:5], want[58:64]...))
-	equal(t, r.scanned(columns[:2], Task{Inputs: merged, Mask: mask, Hidden: []string{"huge"}})[1], []string{"{'i': 4, 'huge': NULL}"})
+	masks := piece.Masks{{Rows: []piece.RowRange{{From: 3, Before: 5}, {From: 58, Before: 64}}}}
+	equal(t, r.scanned(columns, Task{Inputs: merged, Masks: masks}), append(want[3:5:5], want[58:64]...))
+	equal(t, r.scanned(columns[:2], Task{Inputs: merged, Masks: masks, Hidden: []string{"huge"}})[1], []string{"{'i': 4, 'huge': NULL}"})
 }

@@ -23,14 +23,13 @@ func (r RowRange) compare(o RowRange) int {
 }
 
 // RowNumberColumn is DuckDB's name for a row's place in its Parquet file. A file that has such a column cannot be read by ranges.
-// RowNumberType is no type, so it tells that column from a table's own.
-const RowNumberColumn, RowNumberType = "file_row_number", "ROW NUMBER"
+const RowNumberColumn = "file_row_number"
 
-// AmongRows is SQL that is true of the rows of a file that are in any of some ranges.
-func AmongRows(ranges []RowRange) string {
+// AmongRows is SQL that is true if a row's number is in any of some ranges.
+func AmongRows(number string, ranges []RowRange) string {
 	terms := make([]string, len(ranges))
 	for i, r := range ranges {
-		terms[i] = fmt.Sprintf("%s BETWEEN %d AND %d", RowNumberColumn, r.From, r.Before-1)
+		terms[i] = fmt.Sprintf("%s BETWEEN %d AND %d", number, r.From, r.Before-1)
 	}
 	return "(" + strings.Join(terms, " OR ") + ")"
 }
