@@ -27,6 +27,17 @@ So the site waits, until enough voters have answered with an empty, old or corru
 A new epoch raises the revision to its number times 2^36. So a position is one number, positions compare across epochs, and nobody reads the epoch apart from the revision.
 A client is bound to one epoch, and gets it only after `sitelog.Preparation` has run. That one gate serves the lost log's debts, the migration and restores of the ledger.
 
+## What it costs when idle
+
+Three sites of three nodes, with one table, over 20 s, from `/proc` on a crowded machine:
+
+| Process | Before | With the logs |
+|---|---|---|
+| A node | 0.8% of a core, 45 MB | 1.4%, 49 MB |
+| A member of a site's log | | 0.7%, 15 MB |
+
+A site has at most five members, so a cluster of seven sites pays about half a core and 0.7 GB, whatever its size.
+
 ## What went wrong
 
 - A node took 7.4 s to join after a new era, and a site had one copy for that long. A new member counts as ready once it has applied a write of its own. It got that write inside the snapshot, and etcd repeats it only after its timeout.
@@ -34,4 +45,10 @@ A client is bound to one epoch, and gets it only after `sitelog.Preparation` has
 - A site of two nodes, of which one came back empty while the other was down, began a new epoch at once, since those two voters could never commit again. But the other had every write, and could have gone on alone.
   A drain's test showed it. Now no voter may be merely down.
 - A drain at a site of two nodes took the leaving node's vote at once, so the log was on one disk for the whole drain. That node now keeps its vote until it is removed.
+- With one disk after another hanging ([I7](bugs/I7.md)), the steward gave the free seat to the node that it had just removed, and waited for it. The log shrank to one voter while two sound nodes had no seat.
+  Such a node is now asked last, and a learner that makes no progress for 5 s keeps no other from trying.
 - A new epoch first took only the old copy's database, which lacks the last tenth of a second. It now replays that copy's log too.
+
+## What is left
+
+Two of a site's three disks that are lost within seconds of each other still begin a new epoch, if the first one's successor was just getting its vote. The survivor then most likely has every write, but would need the others' terms to prove it.
