@@ -16,7 +16,7 @@ func TestOneOfTwoSitesConfirmsNoDropOfRowsAlone(t *testing.T) {
 	c := labtest.Start(t, labtest.Sites(2, 1)) // a has the only vote
 	loadRows(c, "t", "a", "b")
 	c.Fault("kill: b")
-	if _, err := c.Braid(c.Context(), "a", "drop", "--table", "t", "--patience", "1s"); err == nil || !strings.Contains(err.Error(), "only one site has the record") {
+	if _, err := c.Braid(c.Context(), "a", "drop", "--table", "t", "--site", "a", "--patience", "1s"); err == nil || !strings.Contains(err.Error(), "only one site has the record") {
 		t.Errorf("the drop gave %v while the other site was down", err)
 	}
 

@@ -15,3 +15,4 @@
 | `TestAdviceForLostRows…`, `TestALoadWhoseListIsLost…`, `TestLoadingALostLoadsFilesAgain…`, L1, L2, L4, X7 | After all of a site's disks are erased, they run `braid forgo` there | **The operator has one more step,** since the site's log is gone too. `TestASiteThatHasLostItsLog…` shows that the answer would be short without it |
 | C8 | It finds the load's record at version 1, and not 2 | The same bits are flipped |
 | `TestAFullLedgerRefusesOnlyNewWork…` | Another site shows that the ledger has not heard of a refused first load's table | The loader's own site can now forgo that load. It also checks that the ledger hears once there is room |
+| `TestOneOfTwoSitesConfirmsNoDropOfRowsAlone` | It drops one site's rows, and not the table | A whole table's drop is now refused outright while a site with a grant is down, so it would not reach the rule that the test is about |
