@@ -24,7 +24,7 @@ func TestASiteThatHasLostItsLogHoldsJobsUntilItsFilesAreLoadedAgain(t *testing.T
 	back()
 
 	job := c.Submit("a", "SELECT count(*), min(k) FROM t")
-	awaitHoldUp(t, c, "a", job, "site c", "lost its record")
+	awaitHoldUp(t, c, "a", job, "site c may have lost its newest loads")
 	c.Do("c", "load", "--append", "t", c.Data[len(c.Data)-1].Dir)
 	c.Do("c", "forgo", "t")
 	c.Check(job)

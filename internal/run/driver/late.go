@@ -48,6 +48,8 @@ type delay struct {
 	seals []string
 	// archived names an object for which an incomplete partition waits, if there is one.
 	archived string
+	// forgotten says that the site has lost the record of some loads, and no loader has failed.
+	forgotten bool
 	// label is one that partly loaded partitions lack, if the job reads others that they have.
 	label string
 	// passedOver says that no site has the partitions, and the table has later ones.
@@ -70,6 +72,9 @@ func (d delay) String() string {
 	}
 	if d.lack == behind || d.lack == unmarked {
 		return describeWatermark(d)
+	}
+	if d.forgotten {
+		return fmt.Sprintf("site %s may have lost its newest loads of table %s", d.site, d.table)
 	}
 	if d.archived != "" {
 		return fmt.Sprintf("site %s cannot read table %s: %s %v", d.site, d.table, d.archived, origin.ErrArchived)

@@ -80,6 +80,9 @@ func (v *MissingInput) noteFailedLoads(table tabledb.Table, failedLoads []tabled
 			v.advice = map[tabledb.Shortfall]string{}
 		}
 		v.advice[repaymentKey(table.Name, site)] = repayment(table.Name, site, owed, failed[site])
+		if i := slices.IndexFunc(v.delays, delay{table: table.Name, site: site}.sameSource); i >= 0 && v.delays[i].lack == abandoned {
+			v.delays[i].forgotten = len(owed) > 0 && !slices.ContainsFunc(owed, func(o tabledb.Owing) bool { return o.Why == "" })
+		}
 	}
 	v.doubt(table, slices.Compact(slices.Sorted(slices.Values(doubts))))
 }
