@@ -190,8 +190,8 @@ func (p *Publisher) changeGate(ctx context.Context, id, name string, change func
 }
 
 // Resume ends a pause that nobody has used.
-func (p *Publisher) Resume(ctx context.Context, s Standing) error {
-	return p.ledger.Resume(ctx, s.Tail.ID, s.Grant)
+func (p *Publisher) Resume(ctx context.Context, table string) error {
+	return p.ledger.Resume(ctx, table)
 }
 
 // Trim deletes the records that a grant had published. No job may need them.

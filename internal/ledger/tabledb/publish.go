@@ -189,9 +189,9 @@ func (ps Publications) Decide(ctx context.Context, table string, claim piece.Pos
 	return g, err
 }
 
-// Resume opens the site's grant, if that is still as it was when it paused.
-func (ps Publications) Resume(ctx context.Context, table string, paused Grant) error {
-	return Barriers(ps).New().set(ctx, table, GrantOpen, func(g Grant) bool { return g == paused })
+// Resume opens the site's grant if that is paused. A change that was about to rely on the pause loses its swap, and asks again.
+func (ps Publications) Resume(ctx context.Context, table string) error {
+	return Barriers(ps).New().set(ctx, table, GrantOpen, func(g Grant) bool { return g.Site == ps.site() && g.State == GrantPaused })
 }
 
 // Reach returns once the ledger's leader has answered.

@@ -28,7 +28,16 @@ const (
 )
 
 // errShut has a change tried again, for as long as its caller waits.
-var errShut = kv.Unanswered{Err: errors.New("the site's loads of this table wait for a change that needs the whole cluster")}
+var errShut = kv.Unanswered{Err: shutError{}}
+
+// A shutError is an ErrUnavailable, although the log has answered.
+type shutError struct{}
+
+func (shutError) Error() string {
+	return "this site's loads of the table wait for a change that needs the other sites, such as a drop or a replacement"
+}
+
+func (shutError) Unwrap() error { return core.ErrUnavailable }
 
 // A moment is how far a site has seen a table.
 type moment struct {
@@ -71,6 +80,8 @@ type errand struct {
 	published *publication
 	// wasUnanswered says that the ledger's leader did not answer catchUp.
 	wasUnanswered bool
+	// wasShut says that the last try which read the log ended with errShut.
+	wasShut bool
 }
 
 func (in *Intake) about(table string) *errand {
@@ -122,7 +133,7 @@ func (p *publication) regions() piece.Regions {
 // read goes by the log's leader.
 func (e *errand) read(ctx context.Context, read func(*LogTxn) error) error {
 	_, err := view(ctx, e.Log, func(raw *Txn) (none struct{}, _ error) { return none, e.within(raw, read) })
-	return err
+	return e.explained(err)
 }
 
 // readNearby asks the log's nearest member, and its leader only to confirm an ErrNotFound.
@@ -132,11 +143,11 @@ func (e *errand) readNearby(ctx context.Context, read func(*LogTxn) error) error
 }
 
 func (e *errand) change(ctx context.Context, change func(*LogTxn) error) error {
-	return e.Log.update(ctx, func(raw *Txn) error {
+	return e.explained(e.Log.update(ctx, func(raw *Txn) error {
 		err := e.within(raw, change)
 		raw.Writes = withLastPuts(raw.Writes)
 		return err
-	})
+	}))
 }
 
 func (e *errand) within(raw *Txn, do func(*LogTxn) error) error {
@@ -145,7 +156,17 @@ func (e *errand) within(raw *Txn, do func(*LogTxn) error) error {
 		return err
 	}
 	t.errand = e
-	return do(t)
+	err = do(t)
+	e.wasShut = errors.Is(err, errShut)
+	return err
+}
+
+// explained keeps a call that has waited at a shut gate from blaming the log.
+func (e *errand) explained(err error) error {
+	if e.wasShut && errors.Is(err, core.ErrUnavailable) {
+		return shutError{}
+	}
+	return err
 }
 
 // flush has the site publish all that it has of the table.

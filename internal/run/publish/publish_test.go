@@ -296,6 +296,29 @@ func TestASiteEndsAPauseThatNobodyUses(t *testing.T) {
 	c.same(c.table().Grants.Of("b").State, tabledb.GrantOpen)
 }
 
+// M3651. Each failure is published, and so writes the grant.
+func TestAPauseEndsThoughLoadersKeepFailingBecauseOfIt(t *testing.T) {
+	tier.Slow(t)
+	c := newCluster(t)
+	c.leading(c.b)
+	g := c.table().Grants.Of("b")
+	g.State = tabledb.GrantAsked
+	ok(c.member.Txn(c.ctx).Then(kv.Putting(tabledb.GrantKey(id, "b"), g), kv.Putting(tabledb.VersionPrefix+id, true)).Commit())
+	c.await(func(t tabledb.Table) bool { return t.Grants.Of("b").State == tabledb.GrantPaused })
+	for try := uint64(1); ; try++ {
+		briefly, cancel := context.WithTimeout(c.ctx, time.Second)
+		_, err := c.try(briefly, c.b, row{file: "x", partition: "day=1", n: "1", columns: numbers})
+		if cancel(); err == nil {
+			return
+		} else if c.ctx.Err() != nil {
+			t.Fatalf("the site is still paused: %v", err)
+		}
+		found := []tabledb.Finding{{Partition: "day=1", Listed: []tabledb.FoundFile{{Path: try}}}}
+		run := tabledb.Run{Announcement: ok(c.b.Log.NewRun(c.ctx, "t", false))}
+		ok(c.b.Log.Announce(c.ctx, tabledb.Notice{Run: run, Table: "t", Loader: "b/0", Stage: tabledb.GaveUp, Found: found}))
+	}
+}
+
 // cutOff ends a commit at its write to the ledger, before or after that applies.
 type cutOff struct {
 	clientv3.KV

@@ -33,7 +33,7 @@ type worker struct {
 	batcher     *batcher
 	// These say since when it has seen this unpublished load first in the tail, this pause and this claim.
 	waiting, claimed spell[piece.Position]
-	paused           spell[int64]
+	paused           spell[bool]
 	// Each time that it has lately reopened the gate doubles its patience, or a large write over a slow link might never be in time.
 	reopened  time.Time
 	doublings int
@@ -105,13 +105,10 @@ func (w *worker) publish(ctx context.Context, s sitelog.Standing) error {
 // reopen ends a claim or a pause whose node seems to have died.
 func (w *worker) reopen(ctx context.Context, s sitelog.Standing) error {
 	var claim piece.Position
-	var pause int64
 	if s.Tail.Gate.Load != "" {
 		claim = s.Tail.Gate.Claim
 	}
-	if s.Grant.State == tabledb.GrantPaused {
-		pause = s.Grant.Written
-	}
+	pause := s.Grant.State == tabledb.GrantPaused // and not its revision, which every debt that is published meanwhile moves
 	if time.Since(w.reopened) > 2*tabledb.LongestPause<<w.doublings {
 		w.doublings = 0
 	}
@@ -120,7 +117,7 @@ func (w *worker) reopen(ctx context.Context, s sitelog.Standing) error {
 	case claimed > sitelog.LongestClaim<<w.doublings:
 		err = w.Ledger.Log.Publishing.Settle(ctx, s.Tail)
 	case paused > tabledb.LongestPause<<w.doublings:
-		err = w.Ledger.Log.Publishing.Resume(ctx, s)
+		err = w.Ledger.Log.Publishing.Resume(ctx, w.table)
 	default:
 		return nil
 	}
