@@ -123,11 +123,16 @@ func (a *account) strikeRun(run piece.Owner) {
 
 // InventoryOf reads the files that a site has loaded or inherited in some partitions. A list that cannot be had proves nothing, and is passed over.
 func InventoryOf(ctx context.Context, l *Ledger, loads []Load, site piece.Site, matters func(partition string) bool) (inventory, error) {
+	return Offer{}.inventoryOf(ctx, l, loads, site, matters)
+}
+
+// inventoryOf has, of merged loads, only the files that the offer's sieve keeps.
+func (o Offer) inventoryOf(ctx context.Context, l *Ledger, loads []Load, site piece.Site, matters func(partition string) bool) (inventory, error) {
 	loads = Except(loads, func(load Load) bool {
-		return !load.knownAt(site) || load.IsAttached() || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return matters(p.Name) })
+		return o.sieve.passesOver(l, &load) || !load.knownAt(site) || load.IsAttached() || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return matters(p.Name) })
 	})
 	lists, err := InParallel(ctx, loads, func(ctx context.Context, load Load) ([]Source, error) {
-		sources, _ := l.Sources(ctx, load)
+		sources, _ := o.sieve.sourcesOf(ctx, l, load)
 		return sources, ctx.Err()
 	})
 	all := inventory{}

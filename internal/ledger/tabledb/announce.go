@@ -252,7 +252,9 @@ func (n Notice) debt(ctx context.Context, l *Ledger, table Table) (Debt, error) 
 	if l.notePassedOver(briefly, table, n.Loader.Site(), searched, today) != nil { // then jobs would take those dates for empty
 		found = n.Found
 	}
-	loaded, err := InventoryOf(ctx, l, loadsToCompare(table, n.Loader.Site(), offerOf(found)), n.Loader.Site(), func(partition string) bool { return partitions[partition] })
+	offer := offerOf(found)
+	offer.sieve = sieveOf(offer)
+	loaded, err := offer.inventoryOf(ctx, l, loadsToCompare(table, n.Loader.Site(), offer), n.Loader.Site(), func(partition string) bool { return partitions[partition] })
 	known := bySearch
 	if n.Stage == GaveUp {
 		known = byReading

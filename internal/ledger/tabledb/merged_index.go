@@ -98,9 +98,11 @@ func (s *sieve) passesOver(l *Ledger, load *Load) bool {
 	return known && !s.meets(marks.([]uint32))
 }
 
-// sourcesOf is Ledger.Sources with only the files that the sieve keeps.
+// sourcesOf is Ledger.Sources with only those of a merged load's files that the sieve keeps, if there is one.
 func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load) ([]Source, error) {
-	if err := l.CheckLoad(load); err != nil {
+	if s == nil || load.Members == 0 {
+		return l.Sources(ctx, load)
+	} else if err := l.CheckLoad(load); err != nil {
 		return nil, err
 	}
 	all, isCached := l.decoded.lists.Get(load.Sources.Hash)

@@ -218,11 +218,7 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 
 // sourcesOf reads one of the lists that the offer is compared with. An essential one is of its own site and partitions.
 func (o Offer) sourcesOf(ctx context.Context, l *Ledger, load Load, site piece.Site, essential bool) (sources []Source, err error) {
-	if o.sieve != nil && load.Members > 0 {
-		sources, err = o.sieve.sourcesOf(ctx, l, load)
-	} else {
-		sources, err = l.Sources(ctx, load)
-	}
+	sources, err = o.sieve.sourcesOf(ctx, l, load)
 	switch unread := errors.As(err, new(unreadSources)); {
 	case errors.Is(err, core.ErrForged) && load.Site != site:
 		return nil, nil // jobs fail on it, but it must not stop another site's loads

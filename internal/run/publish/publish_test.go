@@ -42,6 +42,7 @@ type cluster struct {
 	ctx    context.Context
 	member *clientv3.Client
 	a, b   *ledger.Ledger
+	disks  *ledgertest.Disks
 }
 
 func newCluster(t *testing.T) cluster {
@@ -50,6 +51,7 @@ func newCluster(t *testing.T) cluster {
 	t.Cleanup(cancel)
 	c, authority, disks := cluster{t: t, ctx: ctx, member: ledgertest.Client(t)}, ok(pki.NewAuthority()), new(ledgertest.Disks)
 	c.a, c.b = ledgertest.Open(c.member, ok(authority.Issue("a/0")), disks.At("a"), 2), ledgertest.Open(c.member, ok(authority.Issue("b/0")), disks.At("b"), 2)
+	c.disks = disks
 	c.load(c.a, "first at a", "day=1")
 	c.load(c.b, "first at b", "day=1")
 	return c
@@ -413,4 +415,22 @@ func TestABusySitesLastLoadsDoNotWaitForTheMinuteToEnd(t *testing.T) {
 	c.leading(c.b)
 	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 2 })
 	c.same([]any{c.table().Loads[2].Members, ok(c.b.Log.Publishing.Read(c.ctx, id)).IsBusy(time.Now())}, []any{30, true})
+}
+
+func TestACommandOwesOnlyTheFilesThatNoBatchHasAndReadsNoOtherBatch(t *testing.T) {
+	c := newCluster(t)
+	var files []string
+	for i := range 100 { // so that their list is a file
+		files = append(files, fmt.Sprint(i))
+	}
+	c.batchAtB(files...)
+	failWith := func(file string) []string {
+		run := tabledb.Run{Announcement: ok(c.b.Log.NewRun(c.ctx, "t", false)), LoaderName: file}
+		found := tabledb.Finding{Partition: "day=2027-01-04", Listed: []tabledb.FoundFile{{Name: file, Content: piece.Name(file)}}}
+		ok(c.b.Log.Announce(c.ctx, tabledb.Notice{Run: run, Table: "t", Loader: "b/0", Stage: tabledb.GaveUp, Found: []tabledb.Finding{found}}))
+		return ok(c.b.Log.Read(c.ctx, id)).Owed.Partitions
+	}
+	c.same(failWith("7"), "[]")
+	reads := c.disks.Reads()
+	c.same([]any{failWith("new"), c.disks.Reads()}, []any{"[day=2027-01-04]", reads})
 }
