@@ -26,7 +26,7 @@ func (s Standing) IsBusy(now time.Time) bool {
 	return n >= busyLoads && now.Sub(s.Tail.Loads[n-busyLoads].Committed) < PublishedWithin
 }
 
-// IsDue reports whether something should be published at once. A job's gate goes by which partitions each site has, and by its watermark.
+// IsDue reports whether something should be published at once. A job's gate goes by which partitions each site has, by their first pieces, and by its watermark.
 func (s Standing) IsDue(now time.Time) bool {
 	loads := s.Unpublished()
 	if s.HasNews() || len(loads) > 0 && !s.IsBusy(now) {
@@ -37,7 +37,7 @@ func (s Standing) IsDue(now time.Time) bool {
 			return true
 		}
 	}
-	isNew := tabledb.NewAt(s.Table, s.Grant.Site)
+	isNew := tabledb.NewAt(s.Table.Latest(), s.Grant.Site)
 	return slices.ContainsFunc(loads, func(load tabledb.Load) bool {
 		return !load.MayMerge() || slices.ContainsFunc(load.Partitions, isNew)
 	})

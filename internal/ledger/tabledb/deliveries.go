@@ -3,6 +3,7 @@ package tabledb
 // This file tells package await in how many pieces a site's partitions came.
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -10,9 +11,57 @@ import (
 	"braid/internal/decide/await"
 )
 
-// deliveryOf goes by the load that first brought the rows, so a move or a heal is no further delivery.
-func deliveryOf(load Load, p Partition) await.Delivery {
-	return await.Delivery{Partition: p.Name, Load: load.FirstVersion(), Arrived: receivedAt(&load), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
+// deliveriesOf gives those of each site that has loaded rows. It goes by the load that first brought them, so a move, a heal or a fold is no
+// further delivery. And it counts the loads that users made, however many of those one write has published or one batch has merged.
+func deliveriesOf(loads []Load) map[piece.Site][]await.Delivery {
+	order := func(a, b *Load) int {
+		return cmp.Or(cmp.Compare(a.FirstVersion(), b.FirstVersion()), cmp.Compare(a.Positions.First, b.Positions.First))
+	}
+	loads = Unfolded(loads)
+	sorted := make([]*Load, len(loads))
+	for i := range loads {
+		sorted[i] = &loads[i]
+	}
+	slices.SortStableFunc(sorted, order)
+	all, rank := map[piece.Site][]await.Delivery{}, int64(0)
+	for i, load := range sorted {
+		if i == 0 || order(sorted[i-1], load) != 0 {
+			rank++
+		}
+		for _, p := range Except(load.Partitions, func(p Partition) bool { return p.Rows == 0 }) {
+			d := await.Delivery{Partition: p.Name, Load: rank, Arrived: receivedAt(load), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
+			if load.Members == 0 {
+				all[load.Origin()] = append(all[load.Origin()], d)
+				continue
+			}
+			// The record does not say in which order its members came. That of their partitions' names counts the most pieces.
+			for range max(1, p.Deliveries) {
+				rank++
+				d.Load, d.Of = rank, 0
+				all[load.Origin()], d.Rows = append(all[load.Origin()], d), 0
+			}
+		}
+	}
+	return all
+}
+
+// NewAt gives the test of whether one more load of a site into a partition may change what a job's gate makes of the table: the
+// partition is new there, or has had too few pieces to show that it comes piece by piece.
+func NewAt(t Table, site piece.Site) func(Partition) bool {
+	pieces := map[string]int{}
+	for _, load := range Unfolded(typicalLoads(t)) {
+		for i := 0; i < len(load.Partitions) && load.Origin() == site; i++ {
+			p, n := load.Partitions[i], 0
+			if p.Rows > 0 && !load.Replacing {
+				n = max(1, p.Deliveries)
+			}
+			pieces[p.Name] += n
+		}
+	}
+	return func(p Partition) bool {
+		n, known := pieces[p.Name]
+		return !known || p.Rows > 0 && n < await.ManyDeliveries
+	}
 }
 
 // withDeliveries gives a listing's partitions their counts. One that is listed anew, as after a compaction, keeps the count that it

@@ -36,6 +36,8 @@ type FoldedPart struct {
 	Name  string   `cbor:"1,keyasint"`
 	Rows  int64    `cbor:"2,keyasint"`
 	Bytes int64    `cbor:"3,keyasint"`
+	// Deliveries is as in Partition.
+	Deliveries int `cbor:"4,keyasint"`
 }
 
 // A FoldedTime bounds one column.
@@ -50,7 +52,7 @@ type FoldedTime struct {
 func foldedOf(load Load, columns []piece.Column) FoldedLoad {
 	f := FoldedLoad{ID: load.ID, Since: load.Since, Committed: load.Committed, Positions: load.Positions}
 	for _, p := range load.Partitions {
-		f.Parts = append(f.Parts, FoldedPart{Name: p.Name, Rows: p.Rows, Bytes: p.Bytes})
+		f.Parts = append(f.Parts, FoldedPart{Name: p.Name, Rows: p.Rows, Bytes: p.Bytes, Deliveries: p.Deliveries})
 	}
 	for _, s := range load.Stats {
 		isTime := func(c piece.Column) bool { return c.Name == s.Column && piece.IsTimeType(c.Type) }
@@ -91,7 +93,7 @@ func (f FoldedLoad) within(fold Load) Load {
 	for _, part := range f.Parts {
 		if at, found := findPartition(fold.Partitions, part.Name); found {
 			p := fold.Partitions[at]
-			p.Rows, p.Bytes = part.Rows, part.Bytes
+			p.Rows, p.Bytes, p.Deliveries = part.Rows, part.Bytes, part.Deliveries
 			load.Partitions = append(load.Partitions, p)
 		}
 	}

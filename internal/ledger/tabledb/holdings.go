@@ -107,7 +107,7 @@ func BySince(a, b *Load) int {
 	if a.Since != b.Since {
 		return cmp.Compare(a.Since, b.Since)
 	}
-	return cmp.Compare(a.key, b.key)
+	return cmp.Or(cmp.Compare(a.Positions.First, b.Positions.First), cmp.Compare(a.key, b.key))
 }
 
 // FilesAt counts the files that a site should hold for the load. It is too

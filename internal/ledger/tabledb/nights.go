@@ -84,13 +84,14 @@ func HistoriesOf(table Table) []await.Site {
 		for _, p := range load.Partitions {
 			if p.Rows > 0 {
 				site.Loaded, site.Arrived = append(site.Loaded, p.Name), append(site.Arrived, arrivalOf(load))
-				site.Deliveries = append(site.Deliveries, deliveryOf(load, p))
 			} else { // an export that fails often leaves an empty file
 				site.Empty = append(site.Empty, p.Name)
 			}
 		}
 	}
+	deliveries := deliveriesOf(table.Loads)
 	for i, site := range sites {
+		sites[i].Deliveries = deliveries[site.Name]
 		for _, partition := range table.BetweenCorrections(site.Name) {
 			sites[i].Loaded, sites[i].Arrived = append(sites[i].Loaded, partition), append(sites[i].Arrived, time.Time{})
 		}

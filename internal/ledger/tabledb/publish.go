@@ -201,19 +201,3 @@ func (ps Publications) Reach(ctx context.Context, table string) error {
 	_, err := view(ctx, &current, func(t *Txn) (bool, error) { return t.Get(GrantKey(table, ps.site()), new(Grant)) })
 	return err
 }
-
-// NewAt gives the test of whether a partition would be a site's first with that name, or its first with rows.
-func NewAt(h History, site piece.Site) func(Partition) bool {
-	hasRows := map[string]bool{}
-	for _, load := range typicalLoads(h.Latest()) {
-		for _, p := range load.Partitions {
-			if load.Origin() == site {
-				hasRows[p.Name] = hasRows[p.Name] || p.Rows > 0
-			}
-		}
-	}
-	return func(p Partition) bool {
-		rows, known := hasRows[p.Name]
-		return !known || p.Rows > 0 && !rows
-	}
-}

@@ -48,19 +48,6 @@ func WithTail(t Table, tail []Load) Table {
 	return t
 }
 
-// PartitionsLoadedAt has the partitions in which a site has loaded rows, wherever those lie by now.
-func PartitionsLoadedAt(t Table, site piece.Site) map[string]bool {
-	names := map[string]bool{}
-	for _, load := range typicalLoads(t) {
-		for _, p := range load.Partitions {
-			if load.Origin() == site && p.Rows > 0 {
-				names[p.Name] = true
-			}
-		}
-	}
-	return names
-}
-
 // RemovedAfter is RemovedSince, with the removals of rows that the version lacked, and so may have had in a tail.
 func RemovedAfter(t Table, version int64) Removals {
 	return slices.DeleteFunc(slices.Clone(t.removals), func(r Removal) bool { return r.Version <= version })

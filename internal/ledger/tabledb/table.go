@@ -186,7 +186,7 @@ type Partition struct {
 	Reverts piece.Owner `cbor:"Reverts,omitempty"`
 	// Contents is the sum of its files' contentMarks. It is zero if it was loaded under disk format 11 or less.
 	Contents uint32 `cbor:"345,keyasint,omitempty"`
-	// Deliveries counts those in which all of an attached partition's files had come by this listing, if there were several.
+	// Deliveries counts those in which all of an attached partition's files had come by this listing, or a merged load's members, if there were several.
 	Deliveries int `cbor:"300,keyasint,omitempty"`
 
 	_ struct{} `retired:"Repeated"`

@@ -346,7 +346,7 @@ func (c *cutting) findEnd(ctx context.Context) error {
 	return nil
 }
 
-// passingTheGate leaves out the loads from the first that begins a partition, if the gate would have judged otherwise with those: the
+// passingTheGate leaves out the loads from the first that is among a partition's first pieces, if the gate would have judged otherwise with those: the
 // job might read one site's rows of a date that the others have yet to load or seal. It also reports whether the loads would upset the job's plan.
 func (c *cutting) passingTheGate(ctx context.Context, loads []tabledb.Load) (_ []tabledb.Load, outweighs bool, _ error) {
 	if len(loads) == 0 {
@@ -356,9 +356,9 @@ func (c *cutting) passingTheGate(ctx context.Context, loads []tabledb.Load) (_ [
 	if err != nil {
 		return nil, false, err
 	}
-	pinned, known := tables[0], tabledb.PartitionsLoadedAt(tables[0], c.site)
+	pinned, isNew := tables[0], tabledb.NewAt(tables[0], c.site)
 	first := slices.IndexFunc(loads, func(l tabledb.Load) bool {
-		return slices.ContainsFunc(l.Partitions, func(p tabledb.Partition) bool { return p.Rows > 0 && !known[p.Name] })
+		return slices.ContainsFunc(l.Partitions, func(p tabledb.Partition) bool { return p.Rows > 0 && isNew(p) })
 	})
 	if first < 0 {
 		return loads, outweigh(loads, pinned), nil

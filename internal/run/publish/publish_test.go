@@ -103,6 +103,13 @@ func (c cluster) load(site *ledger.Ledger, file, partition string) tabledb.Load 
 	return ok(c.try(c.ctx, site, row{file: file, partition: partition, n: "1", columns: numbers}))
 }
 
+// inPieces publishes site b's second and third loads of day=1, after which a further one is no news.
+func (c cluster) inPieces() {
+	c.load(c.b, "second", "day=1")
+	c.load(c.b, "third", "day=1")
+	ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
+}
+
 func (c cluster) table() tabledb.Table { return ok(c.a.Table(c.ctx, "t")) }
 
 func (c cluster) published() (rows int64) {
@@ -150,10 +157,11 @@ func TestAQuietSitesLoadsAndSealsArePublishedAtOnce(t *testing.T) {
 
 func TestABusySiteSavesUpAllButNews(t *testing.T) {
 	c := newCluster(t)
+	c.inPieces()
 	isDue := func() bool { return ok(c.b.Log.Publishing.Read(c.ctx, id)).IsDue(time.Now()) }
 	for i := range 20 {
 		c.load(c.b, fmt.Sprint(i), "day=1")
-		c.same(isDue(), i < 19)
+		c.same(isDue(), i < 17)
 	}
 	c.load(c.b, "x", "day=2")
 	c.same(isDue(), true)
@@ -162,14 +170,15 @@ func TestABusySiteSavesUpAllButNews(t *testing.T) {
 func TestAFullBatchIsPublishedAsOneLoadAndOnlyOnceByTwoLeads(t *testing.T) {
 	tier.Slow(t)
 	c := newCluster(t)
+	c.inPieces()
 	for i := range 515 {
 		c.load(c.b, fmt.Sprint(i), "day=1")
 	}
 	c.leading(c.b)
 	c.leading(c.b)
-	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 3 })
+	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 5 })
 	loads := c.table().Loads
-	c.same([]any{len(loads), loads[2].Members + loads[3].Members, c.published()}, []any{4, 515, 517})
+	c.same([]any{len(loads), loads[4].Members + loads[5].Members, c.published()}, []any{6, 515, 519})
 	c.same(c.load(c.b, "7", "day=1").ID, "")
 }
 
@@ -391,9 +400,46 @@ func (c cluster) batchAtB(files ...string) tabledb.Load {
 	return loads[len(loads)-1]
 }
 
-func TestABatchCountsAsItsMembersDeliveries(t *testing.T) {
-	c := newCluster(t)
-	c.same(c.batchAtB("x", "y", "z", "w").Partitions[0].Deliveries, await.ManyDeliveries)
+func TestEachLoadIsAPieceOfItsDateHoweverItIsPublished(t *testing.T) {
+	const date = "day=2027-01-04"
+	for name, publish := range map[string]func(c cluster, files []string){
+		"in one write": func(c cluster, files []string) {
+			for _, file := range files {
+				c.load(c.b, file, date)
+			}
+		},
+		"in one batch": func(c cluster, files []string) { c.batchAtB(files...) },
+		"alone and in a batch": func(c cluster, files []string) {
+			c.load(c.b, files[0], date)
+			ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
+			c.batchAtB(files[1:]...)
+		},
+		"in a fold": func(c cluster, files []string) {
+			c.batchAtB(files[0])
+			c.batchAtB(files[1:]...)
+			merges := tabledb.Merges{Ledger: &c.b.TableDB, Splice: keepSplits}
+			h := ok(merges.Current(c.ctx, "t"))
+			ok(0, merges.Fold(c.ctx, h, ok(c.b.BeginEmpty(c.ctx, "t", "b/0")), h.Latest().Loads[2:]))
+		},
+	} {
+		for _, files := range [][]string{{"x", "y"}, {"x", "y", "z"}} {
+			t.Run(fmt.Sprint(name, files), func(t *testing.T) {
+				c := newCluster(t)
+				publish(c, files)
+				ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
+				ranks := map[int64]bool{}
+				for _, site := range tabledb.HistoriesOf(tabledb.OutlineOf(c.table()).Table) {
+					for _, d := range site.Deliveries {
+						if d.Partition == date {
+							ranks[d.Load] = true
+						}
+					}
+				}
+				isNews := tabledb.NewAt(c.table(), "b")(tabledb.Partition{Name: date, Rows: 1})
+				c.same([]any{len(ranks), isNews}, []any{len(files), len(files) < await.ManyDeliveries})
+			})
+		}
+	}
 }
 
 func TestJobsWaitAfterAWholeBatchIsDroppedUntilThatIsForgone(t *testing.T) {
@@ -409,12 +455,13 @@ func TestJobsWaitAfterAWholeBatchIsDroppedUntilThatIsForgone(t *testing.T) {
 
 func TestABusySitesLastLoadsDoNotWaitForTheMinuteToEnd(t *testing.T) {
 	c := newCluster(t)
+	c.inPieces()
 	for i := range 30 {
 		c.load(c.b, fmt.Sprint(i), "day=1")
 	}
 	c.leading(c.b)
-	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 2 })
-	c.same([]any{c.table().Loads[2].Members, ok(c.b.Log.Publishing.Read(c.ctx, id)).IsBusy(time.Now())}, []any{30, true})
+	c.await(func(t tabledb.Table) bool { return len(t.Loads) > 4 })
+	c.same([]any{c.table().Loads[4].Members, ok(c.b.Log.Publishing.Read(c.ctx, id)).IsBusy(time.Now())}, []any{30, true})
 }
 
 func TestACommandOwesOnlyTheFilesThatNoBatchHasAndReadsNoOtherBatch(t *testing.T) {
