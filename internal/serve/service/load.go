@@ -97,7 +97,7 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 	if err == nil {
 		err = s.Ledger.Log.Forgo(ctx, req.Table, waiver, silent...)
 	}
-	if err == nil {
+	if err == nil && s.Ledger.Log.InReach() { // or else the name of a table that was never loaded stays taken, until this is repeated
 		awaitPublisher(ctx, s.Ledger, req.Table)
 		err = releaseUnloaded(core.ApartFromCall(ctx), s.Ledger, req.Table)
 	}
