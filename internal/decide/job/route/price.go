@@ -42,5 +42,5 @@ func (c *cluster) mayPack(st *stage) bool {
 	if st.ReadsSlices() {
 		saving = order.PackingAgainstSlices
 	}
-	return !c.config.Unpacked && st.price.Buys(saving)
+	return !c.config.Unpacked && (c.config.Frugal || st.price.Buys(saving))
 }
