@@ -69,12 +69,11 @@ class Twin:
         jobs = map(json.loads, self.lab.at("a", "jobs", "--json", "--limit", "100").splitlines())
         return [job for job in jobs if int(job.get("priority", 0)) < 0]
 
-    def rest(self, wait_s: float = 12) -> None:
+    def rest(self) -> None:
         """Lets the compactions run that are due."""
-        seen = None
-        while seen != (now := [(job["id"], job["state"]) for job in self.compactions()]) or any(state in ("running", "waiting") for _, state in now):
-            seen = now
-            time.sleep(wait_s)
+        time.sleep(11)  # two looks of the lead
+        while any(job["state"] in ("running", "waiting") for job in self.compactions()):
+            time.sleep(.5)
 
     def read(self, table: str) -> tuple[float, float]:
         """The least seconds and CPU seconds of some scans."""
@@ -111,8 +110,8 @@ def nights(twin: Twin) -> None:
     for night in range(1, max(twin.args.nights) + 1):
         twin.news(night, 100)
         figures.append(twin.both(UPSERT)[:2])
-        if night % 4 == 0 and night not in twin.args.nights:  # a night is long enough for any compaction
-            twin.rest(3.5)
+        if night % 16 == 5:  # about as often as a compaction is due; the statements leave it no time
+            twin.rest()
         if night in twin.args.nights:
             twin.check(f"night {night}")
             mb, took = (statistics.median(each) for each in zip(*figures[-8:]))
