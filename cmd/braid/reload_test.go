@@ -127,10 +127,11 @@ func TestAReplacementThatIsInterruptedHappensOnceAndSparesRunningJobs(t *testing
 	o := operator{labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}}), t, t.TempDir()}
 	o.MayCrash = true
 	o.write("b/x.csv", "n,kg\n1000,1\n", "c/x.csv", "n,kg\n1,1\n")
-	o.Do("b", "load", "t", o.dir+"/b")
+	o.Do("a", "load", "t", o.dir+"/b")
 	o.says("load t ./c", "^loaded")
+	o.Load("b", "other", "SELECT 1 AS one") // a column cannot be dropped while a site that loads its own table is silent
 	resume := o.Fault("pause: b/0")
-	job := o.Submit("a", "SELECT sum(n), sum(kg) FROM t")
+	job := o.Submit("a", "SELECT sum(n), sum(kg) FROM (SELECT n, kg FROM t UNION ALL SELECT one - 1, NULL FROM other)")
 	labtest.Eventually(t, func() error {
 		if status := o.Do("a", "status", job.Id); !strings.Contains(status, "stage 1") {
 			return errors.New(status)

@@ -1,10 +1,11 @@
 package kernel
 
-// This file reads the segments of a SQL table. Maps, direct reads and the bases of packed parts all leave out dead rows through it.
+// This file reads the segments of a SQL table, and parts of folds. Maps, direct reads and the bases of packed parts all leave out dead rows through it.
 
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -30,16 +31,8 @@ func (f maskedFiles) read(columns []piece.Column, fixed map[string]string) (stri
 		return "", err
 	}
 	condition, stored := f.masks[0].Condition()
-	fixedValue := func(c piece.Column) (value string, isFixed bool) { // a fold's split may have a column that has been dropped
-		for name, value := range fixed {
-			if sqltext.SameName(name, c.Name) {
-				return value, true
-			}
-		}
-		return "", false
-	}
 	for _, c := range columns {
-		_, isFixed := fixedValue(c)
+		_, isFixed := fixed[strings.ToLower(c.Name)]
 		if isListed := slices.ContainsFunc(stored, func(other piece.Column) bool { return sqltext.SameName(c.Name, other.Name) }); !isListed && !isFixed && !f.isRow(c) {
 			stored = append(stored, c)
 		}
@@ -55,8 +48,8 @@ func (f maskedFiles) read(columns []piece.Column, fixed map[string]string) (stri
 	selected := join(columns, func(_ int, c piece.Column) string {
 		if f.isRow(c) {
 			return f.rowSQL() + " AS " + piece.RowColumn
-		} else if value, isFixed := fixedValue(c); isFixed {
-			return fmt.Sprintf("CAST(%s AS %s) AS %s", value, c.Type, sqltext.Name(c.Name))
+		} else if value, isFixed := fixed[strings.ToLower(c.Name)]; isFixed { // a fold's split may have a column that has been dropped
+			return cast(value, c.Type) + " AS " + sqltext.Name(c.Name)
 		}
 		return sqltext.Name(c.Name)
 	})

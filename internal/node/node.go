@@ -84,9 +84,8 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 		return err
 	}
 	store.Serve(m, files)
-	vectors := site.NewVectors(m, book)
+	vectors, mirror, ingesting := site.NewVectors(m, book), lists.NewMirror(listFiles, book), newIngesting(m, book, files, pool)
 	site.ServeCensus(m, files, pool, vectors)
-	mirror, ingesting := lists.NewMirror(listFiles, book), newIngesting(m, book, files, pool)
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	c.capLinks(worker)
 	leading := site.NewLeadService(m, book, pool, vectors)

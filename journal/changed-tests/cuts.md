@@ -16,3 +16,4 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 | `TestWhatBecomesOfAnAwaitedLoad`, `TestAJobThatAwaitsAnAnnouncement…`, `TestALateSiteMayLoadTheRestButNotForEver` | The same | The same cases and expectations, on what the site's log shows |
 | `TestThePublishingWriteItselfLooksForDelayedNotices` | `TestAJobPublishesOnlyOnceItsSitesHaveAnswered…` | An answer is now final by itself, so the write has nothing to look for. It still must not come before the answers |
 | `check/bugs/M2847` | The same | Its load failed because the ledger was out of reach. That now succeeds, so its file has a bad row. The verdict is unchanged |
+| `cmd/braid` `TestAReplacementThatIsInterrupted…` | The same | The paused site holds the job through a second table, since dropping a column of its own table is now refused. Every expectation is unchanged |
