@@ -42,5 +42,5 @@ with plain("b/1", "c/1", *SMALL, *LARGE) as c:
     for node in SMALL:
         c.start(node)
     for table in "control", "scans":
-        eventually(lambda: "gave up a load" in c.run("sql", "--allow-partial", f"FROM {table}", site="b", limit=180)[2], "the site reported the failed load")
+        eventually(lambda table=table: "gave up a load" in c.run("sql", "--allow-partial", f"FROM {table}", site="b", limit=180)[2], "the site reported the failed load")
     verdict(seen[0] != 0, f"the loader was told {told!r}; the job, whose sum should be 101, gave {seen}")
