@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/ledgertest"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
 )
@@ -50,4 +51,28 @@ func TestAnEarlierReleasesNoticesLeaveTheirDebts(t *testing.T) {
 	f.prepare(sitelog.Epoch{}, notice(failed, tabledb.Found, "day=2"), notice(failed, tabledb.GaveUp, "day=2"), notice(ended, tabledb.GaveUp, "day=3"))
 	f.same(f.owed("a"), "[day=2]")
 	f.same(len(f.loading()), 0)
+}
+
+// The file x was dropped after the backup and loaded again, so the restored ledger and the log both have it.
+func TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile(t *testing.T) {
+	f := setUp(t)
+	f.prepare(sitelog.Epoch{})
+	f.load("t", "a", file{"x", "day=1"})
+	restore := ledgertest.Backup(t, ok(f.Voters.Pick(f.ctx)))
+	confirm := func(name string) piece.Owner {
+		begun := ok(f.begin("t", "a", file{name, "day=1"}))
+		listed := ok(f.Lists().Write(f.ctx, begun.ID, numbers, nil, []piece.Split{{File: piece.File{Size: 1}, Rows: 1, Partition: "day=1"}}))
+		return ok(f.Log.CommitListed(f.ctx, begun, listed)).ID
+	}
+	safe := confirm("y")
+	f.dropRows(tabledb.Selection{Partition: "day=1"})
+	confirm("x")
+
+	restored := ledgertest.Open(restore(), f.Self, f.Files, 2)
+	log := sitelog.New(f.Log.Log.Store, &restored.TableDB)
+	ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
+	ok(0, log.Publisher.Flush(f.ctx, idOfT()))
+	loads := ok(restored.Table(f.ctx, "t")).Loads
+	f.same([]any{len(loads), loads[len(loads)-1].ID}, []any{2, safe})
+	f.same(ok(log.Read(f.ctx, idOfT())).Owed.Partitions, []string{"day=1"}) // by its time, that load came after the restore
 }
