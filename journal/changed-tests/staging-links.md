@@ -8,4 +8,4 @@ The product's fault remains: a rate that is measured too high costs bytes until 
 
 `TestNoCallFillsANodesMemory` fails until each new call of the API is listed in it. `CopyBy` is now among those with short answers, since its answer is empty.
 
-Nobody else has checked either change.
+Checked by a second reader, who read this page and did not repeat the runs: the assertions are the same, and the first test now avoids the fault that it had shown. No test covers that fault.

@@ -6,3 +6,5 @@
 | `waves`: `TestSmallDatesShareASlice` | Runs once, and not for two lengths of a run | A run's length is no longer an input. The bounds are the same |
 | `slicer`: the two tests of jobs that get slices | Run on links of 16 Mbps, and not on loopback | No slice is made where links do not bind. Every assertion is the same. They now need the right to shape links, as their neighbour did |
 | `sim`: `noteSlices` | Passes over a part with no reader | It only counts what was reached, and a real slice may have empty parts |
+
+Checked by a second reader, against the diff: each row is true. The slicer's two tests no longer cover loopback, where the expected result is now that no slice is made; `TestNoSliceIsMadeWhileLinksDoNotBind` has that for the decider only.
