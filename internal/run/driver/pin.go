@@ -63,6 +63,7 @@ func (g *gate) pinned(ctx context.Context) ([]tabledb.Table, error) {
 		if err := book.CheckClock(ctx); err != nil {
 			return nil, err
 		}
+		began := time.Now()
 		pinned, w, err := g.look(ctx, from)
 		switch {
 		case errors.Is(err, core.ErrChanged) && races < mostRaces:
@@ -81,7 +82,7 @@ func (g *gate) pinned(ctx context.Context) ([]tabledb.Table, error) {
 			g.park(w)
 			from, races = book.Local(), 0
 			if g.sight == nil {
-				ctxtime.Sleep(ctx, lookEvery)
+				ctxtime.Sleep(ctx, lookEvery-time.Since(began)) // a look at a listing has itself waited
 			} else {
 				g.sight.until = w.limit(g.record, g.lateAt)
 				g.term.watcher.sleep(ctx, g.term, g.sight)
