@@ -37,7 +37,12 @@ type night struct {
 	reducers, copies map[int]piece.Site
 	relayed          int // pieces
 	withLayout       int // groups that were committed before any piece existed
+
+	packs   bool // parts stay at their reducers, packed
+	onSteps func(piece.Site, order.Steps)
 }
+
+const packedBytes = 100e3
 
 func startNight(t *testing.T, seed uint64, family *homes.Family, change func(piece.Site, *order.Bulletin)) *night {
 	rng, atlas := rand.New(rand.NewPCG(seed, 1)), job.NewAtlas()
@@ -142,10 +147,16 @@ func (n *night) decide() {
 			n.layout, n.rank = o.Layouts[0], o.Rank
 		}
 		for _, s := range o.Steps {
+			if n.onSteps != nil {
+				n.onSteps(o.To, s)
+			}
 			if steps = append(steps, s); !s.Reduce {
 				continue
 			}
-			n.reducers[s.Group] = o.To
+			if n.reducers[s.Group] = o.To; n.packs {
+				n.holds(o.To, order.Holding{Group: s.Group, Packed: packedBytes, Parts: []order.HeldPart{{File: piece.File{Size: 1e6}, Kept: true}}})
+				continue
+			}
 			for _, site := range append([]piece.Site{o.To}, s.PartTo...) {
 				n.copies[s.Group] = site
 				n.holds(site, order.Holding{Group: s.Group, Parts: []order.HeldPart{{File: piece.File{Size: 1e6}, Kept: true}}})

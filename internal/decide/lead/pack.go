@@ -2,6 +2,7 @@ package lead
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -143,7 +144,7 @@ func (p planner) planDelivery(steps order.Steps, part *Product, pieces []*Produc
 	}
 	if part != nil {
 		for _, to := range steps.PartTo {
-			p.planSend(part, to, steps.Seq)
+			p.planSend(part, cmp.Or(steps.Via, to), steps.Seq)
 		}
 	}
 }

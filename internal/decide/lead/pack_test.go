@@ -118,3 +118,27 @@ func TestUnpackingWaitsForTheSlicesToBeLookedUp(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayedPartIsPackedForItsTwinAndPassedOnUnread(t *testing.T) {
+	sent := func(s twinScene) (to []piece.Site) {
+		for _, task := range s.tasks {
+			if task.Op == lead.Send && task.Product.Label.Kind == lead.Packed {
+				to = append(to, task.To)
+			}
+		}
+		return to
+	}
+	sender, steps := newTwinScene(10, 11, 12, 20), order.Steps{PartTo: []piece.Site{"b"}, Pack: true, Via: "c"}
+	sender.lookUp()
+	sender.has(lead.Part, 0, 11, nil)
+	if sender.order(steps); sender.against(lead.Pack) != "[11 12] [011], recipe of 1" {
+		t.Errorf("it was packed against %s", sender.against(lead.Pack))
+	}
+
+	relay := newTwinScene(10, 11, 12, 20)
+	relay.lookUp()
+	relay.has(lead.Packed, 0, 11, lead.PartSet{0b011})
+	if relay.order(order.Steps{PassTo: "b"}); !slices.Equal(sent(relay), []piece.Site{"b"}) || relay.against(lead.Unpack) != "no task" {
+		t.Errorf("the relay has the tasks %+v", relay.tasks)
+	}
+}

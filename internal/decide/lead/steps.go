@@ -61,6 +61,11 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 	if at := slices.IndexFunc(parts, func(q *Product) bool { return steps.Part == nil || q.File.Hash == *steps.Part }); at >= 0 {
 		p.planDelivery(steps, parts[at], pieces)
 	}
+	if steps.PassTo != "" {
+		for _, packed := range p.held(Packed, steps.Group) {
+			p.planSend(packed, steps.PassTo, steps.Seq)
+		}
+	}
 	if steps.Unpack && !rebuilding {
 		p.planUnpack(steps.Group, parts)
 	}

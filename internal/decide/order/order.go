@@ -104,6 +104,8 @@ type Steps struct {
 	Pack   bool
 	Bases  []piece.Cover
 	Unpack bool
+	// Via is a site that takes the packed part in the receiver's place. There, PassTo asks for it to be sent on.
+	Via, PassTo piece.Site
 	// Standing lets the site stop keeping the group's pieces ready.
 	Standing Standing
 }
@@ -119,13 +121,14 @@ const (
 
 // Idle reports whether the steps ask for nothing.
 func (s Steps) Idle() bool {
-	return len(s.Sends)+len(s.Askers) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack
+	return len(s.Sends)+len(s.Askers) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack && s.PassTo == ""
 }
 
 // AsksTheSame reports whether a site that has these steps need not be told the others.
 func (s Steps) AsksTheSame(t Steps) bool {
 	samePart := s.Part == t.Part || s.Part != nil && t.Part != nil && *s.Part == *t.Part
 	return samePart && s.Standing == t.Standing && s.Reduce == t.Reduce && s.Pack == t.Pack && s.Unpack == t.Unpack &&
+		s.Via == t.Via && s.PassTo == t.PassTo &&
 		slices.Equal(s.Bases, t.Bases) && slices.Equal(s.Sends, t.Sends) && slices.Equal(s.Askers, t.Askers) && slices.Equal(s.PartTo, t.PartTo)
 }
 

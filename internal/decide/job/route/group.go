@@ -31,7 +31,8 @@ type intentions struct {
 	offer  *offer // from the last placement, while uncommitted
 	route  *route // once committed
 	spread []hop  // the part's way to where it is wanted
-	owes   []hop  // those of both that have yet to be made
+	relay  relay
+	owes   []hop // those of both that have yet to be made
 
 	reducer   int           // of the latest route for the whole group, or -1
 	toward    int           // where the latest route of any sort led, or -1
@@ -131,7 +132,7 @@ func (r *Router) follow(st *stage) {
 		g.dirty, st.changed = false, append(st.changed, g)
 		owes := r.followRoute(st, g)
 		g.spread = r.spread(st, g)
-		r.owe(g, append(owes, g.spread...))
+		r.owe(g, append(owes, g.relay.apply(r.network(), st, g)...))
 	}
 	st.dirty = st.dirty[:0]
 }
@@ -161,7 +162,9 @@ func (g *group) proposal() rules.Route {
 		}
 	}
 	for _, h := range g.owes {
-		p.Hops = append(p.Hops, h.Hop)
+		if !h.leg {
+			p.Hops = append(p.Hops, h.Hop)
+		}
 	}
 	return p
 }

@@ -22,6 +22,9 @@ func (r *Router) review(st *stage) {
 	slices.SortFunc(moving, func(a, b *group) int { return cmp.Compare(a.seq, b.seq) })
 	ahead, usual := newMatrix(len(r.sites)), r.usualEnd(st)
 	for _, g := range moving {
+		if g.relay.choose(&r.cluster, st, g, ahead, r.owed) {
+			r.owe(g, g.relay.apply(r.network(), st, g))
+		}
 		late := slices.IndexFunc(g.owes, func(h hop) bool { return r.isLate(g, h, ahead[h.From][h.To], usual) })
 		switch {
 		case late >= 0 && g.route != nil:

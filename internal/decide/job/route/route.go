@@ -17,6 +17,7 @@
 //	early.go    send what can be sent while a site is dark or far behind
 //	review.go   take back the groups that a link or a site would make late
 //	spread.go   send each group's part to the sites that need it
+//	relay.go    take a packed part round a slow link to its twin
 //	rank.go     the job among other jobs
 //	market.go   what it tells other jobs of its load, and what it pays for theirs
 //	report.go   what other packages may ask of a Router

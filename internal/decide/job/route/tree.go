@@ -14,10 +14,11 @@ type hop struct {
 	rules.Hop
 	size int64
 	rate float64 // of the link when the hop was chosen
+	leg  bool    // it is half of a relayed hop, and is only counted (relay.go)
 }
 
 func (n *network) hop(from, to int, cover piece.Cover, size int64) hop {
-	return hop{rules.Hop{From: from, To: to, Cover: cover}, size, n.links[from][to].Rate}
+	return hop{Hop: rules.Hop{From: from, To: to, Cover: cover}, size: size, rate: n.links[from][to].Rate}
 }
 
 // A route brings a group's pieces to its reducer, or those of them that can go

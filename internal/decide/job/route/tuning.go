@@ -154,6 +154,8 @@ const (
 	// A stage whose new rows would keep all links busy for littleSent at most is committed with its layout, and a piece
 	// of up to slightPiece bytes, which is less than a packet, takes no relay. Source: warm-night.md.
 	littleSent, slightPiece = 500 * time.Millisecond, 512
+	// A packed part takes a relay that is relayGain times as quick. The orders for it take about relayDelay to arrive.
+	relayGain, relayDelay = 1.25, 300 * time.Millisecond
 	// mostKnown is the most of a part that slices are taken to explain, since the reader's own new rows cannot be told from them.
 	mostKnown = 0.97
 	// twinPatience is how many times as long a difference may take to the twin as a whole copy would on the fastest link,

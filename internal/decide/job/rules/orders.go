@@ -24,11 +24,9 @@ func (j *Job) Retractions() int { return j.retractions }
 func (j *Job) NewOrders() []order.Orders {
 	slices.SortFunc(j.reorder, byNumber)
 	for _, st := range j.stages {
-		var last *Group
-		for _, g := range j.reorder {
-			if g != last && g.stage == st && g.IsCurrent() {
+		for i, g := range j.reorder {
+			if g.stage == st && g.IsCurrent() && (i == 0 || g != j.reorder[i-1]) {
 				j.orderSteps(g)
-				last = g
 			}
 		}
 	}
@@ -100,6 +98,9 @@ func (j *Job) steps(g *Group) []order.Steps {
 		}
 		if h.Packed {
 			s.Pack, s.Bases, steps[h.To].Unpack = true, h.Bases, true
+			for via := range h.Via.All() {
+				s.Via, steps[via].PassTo = j.sites[via], to
+			}
 		}
 		// The part is named only to a site that has rivals to it.
 		switch chosen, parts := g.copyAt(h.From), len(g.held[h.From].Parts); {

@@ -200,6 +200,7 @@ type Hop struct {
 	// Packed has a part of the job's output sent without what the pieces in Bases have told the receiver.
 	Packed bool
 	Bases  []piece.Cover
+	Via    SiteSet // the site that passes it on, if any
 	// Ask has a piece sent without the minimums and maximums that lose. The receiver says which those are, so data goes both ways.
 	Ask bool
 }
@@ -233,7 +234,7 @@ func (j *Job) Route(r Route) error {
 		case !g.stage.Whole().Contains(h.Cover), h.Packed && (h.Cover != 0 || !g.stage.output):
 			return fmt.Errorf("route group %d: there is no such file as %+v", g.number, h)
 		}
-		r.Hops[i].Bases = slices.Clone(h.Bases)
+		r.Hops[i].Bases, r.Hops[i].Via = slices.Clone(h.Bases), h.Via&j.live&^(r.barredFrom(h)|1<<h.From|1<<h.To)
 	}
 	g.route, j.reorder = r, append(j.reorder, g)
 	return nil
