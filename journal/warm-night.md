@@ -20,6 +20,8 @@ Most runs had one node a site and no faults, so that the cores could keep up. Ev
 | The same, for a job that is not a statement | It waited for the watcher's next round | The predecessor's end wakes it | 0.25 s on average, by reading | |
 | From the last copy to publishing | Parts were counted only then | They are counted once they are reduced | Up to 2.3 s | Beside the second copy |
 | A stage that sends almost nothing | Groups were committed a few at a time, and empty pieces took relays | They are committed with the layout, and go straight | Not measured by itself | |
+| A second copy of 163 kB took 5.6 s | It was packed against slices, so only the twin could use it, and that link had fallen | A third site passes it on, if two hops are quicker | RELAY | |
+| A job asked for a listing again half a second late | The site answers after a second, and the job then slept | The look counts towards the sleep | 0.5 s, by reading | |
 | The ledger stalled as the night began | A link fell while it was idle, and a probe sent one window at its old rate | A link that has not been measured for 25 s is probed from an eighth of its rate | A queue of 4.6 s | 0.4 s |
 
 The last row is from the pacer's model, with a fall to a twelfth and a round trip of 200 ms. At 600 ms it is 13.5 s and 0.9 s. In a run with default settings such probes held up the ledger for 5 to 10 s.

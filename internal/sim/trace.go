@@ -35,7 +35,7 @@ func describeOrders(o order.Orders) string {
 		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups, open %v", l.ID, l.Feed, l.Groups(), l.Open)
 	}
 	for _, s := range o.Steps {
-		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v standing=%d", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo, s.Standing)
+		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v via=%s pass=%s standing=%d", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo, s.Via, s.PassTo, s.Standing)
 	}
 	if o.Confirm != nil {
 		fmt.Fprintf(&b, " | confirm round %d", o.Confirm.Round)

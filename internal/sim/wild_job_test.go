@@ -163,7 +163,8 @@ func (r *wildRouter) draw(w *whim, g *rules.Group) {
 				continue
 			}
 			from := pick(r.rng, slices.Collect(g.Holders().All()))
-			send(rules.Hop{From: from, To: to, Packed: g.Stage().IsOutput() && r.chance(30), Bases: []piece.Cover{g.Stage().Own(to)}})
+			via := rules.SiteSet(1) << (int(w.Seq) % (2 * len(r.sites))) // half are no site
+			send(rules.Hop{From: from, To: to, Via: via, Packed: g.Stage().IsOutput() && r.chance(30), Bases: []piece.Cover{g.Stage().Own(to)}})
 		}
 		if !r.chance(10) { // or else it is reduced once more, and has rival parts
 			return
