@@ -20,9 +20,12 @@ Most runs had one node a site and no faults, so that the cores could keep up. Ev
 | The same, for a job that is not a statement | It waited for the watcher's next round | The predecessor's end wakes it | 0.25 s on average, by reading | |
 | From the last copy to publishing | Parts were counted only then | They are counted once they are reduced | Up to 2.3 s | Beside the second copy |
 | A stage that sends almost nothing | Groups were committed a few at a time, and empty pieces took relays | They are committed with the layout, and go straight | Not measured by itself | |
-| A second copy of 163 kB took 5.6 s | It was packed against slices, so only the twin could use it, and that link had fallen | A third site passes it on, if two hops are quicker | RELAY | |
+| A second copy of 163 kB took 5.6 s | It was packed against slices, so only the twin could use it, and that link had fallen | A third site passes it on, if two hops are quicker | 5.6 s | 3.4 s, by that night's rates |
 | A job asked for a listing again half a second late | The site answers after a second, and the job then slept | The look counts towards the sleep | 0.5 s, by reading | |
 | The ledger stalled as the night began | A link fell while it was idle, and a probe sent one window at its old rate | A link that has not been measured for 25 s is probed from an eighth of its rate | A queue of 4.6 s | 0.4 s |
+
+The relay has not shortened a measured night: the one run that had it never needed it. Forced on five real sites, it took a job whose twin was behind 0.3 Mbps from 3.5 s to 2.2 s.
+It does not help if the link has fallen unnoticed, since the whole file is then in flight at once.
 
 The last row is from the pacer's model, with a fall to a twelfth and a round trip of 200 ms. At 600 ms it is 13.5 s and 0.9 s. In a run with default settings such probes held up the ledger for 5 to 10 s.
 
@@ -40,3 +43,5 @@ The second to seventh rows together took seed 275031 from 59.2 s and 33.6 MB to 
 | Begin a job on an input that is reduced but not published | The second copy and a write: 1.6 s a step, and the time to pack | A statement is bound to published tables and pinned in the ledger. It would need a second kind of pin, and a way to undo all that followed a redone input |
 | Have both homes reduce from their slices, and compare hashes | 1.3 s a step. Of `stg_scans`'s 2.7 CPU seconds, packing is 0.87 and unpacking 0.74, against 1.06 for map, combine and reduce | It needs two reduces to write the same bytes, and a second path through the router. It is the next thing to try |
 | Start tasks before the bind is written | One round | An attempt may be pinned again, and its tasks would have read other input |
+| Begin parcels, and not only probes, with an eighth of the window on a link that has been idle | In the model, a queue of 0.9 s for 4.1 after a fall to a twelfth. Such a queue held 336 bytes of `stg_scans` for 5.7 s in one of three nights | It was tried and taken out. It costs 0.4 s on every idle link that has not fallen, at 8 Mbps and 200 ms |
+| Let sites record listings of one table side by side | Up to 5 s. If sites list ahead just before their seals, each needs two turns, and one night's first pin took 6.7 s | A listing is compared with the other sites' files in its turn. One that only confirms what was listed ahead should need none |
