@@ -131,15 +131,11 @@ func (s *slice) configure(c *job.Config, w *world) {
 	}
 }
 
-// isCopied reports whether every unit of every series is in a published slice.
+// isCopied reports whether no slice is running, and every series has the units of its table's last load.
 func (w *tender) isCopied() bool {
 	return !slices.ContainsFunc(w.series, func(s *series) bool {
-		left := len(s.table.units())
-		for _, one := range s.slices {
-			if !one.isRunning() {
-				left -= len(one.Units)
-			}
-		}
-		return left > 0
+		return slices.ContainsFunc(s.slices, (*slice).isRunning) || slices.ContainsFunc(s.table.units(), func(u waves.Unit) bool {
+			return u.Since == s.table.version && !slices.ContainsFunc(s.slices, func(one *slice) bool { return slices.Contains(one.Units, u.Unit) })
+		})
 	})
 }
