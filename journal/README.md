@@ -207,6 +207,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Reading slices](slices-reading.md): the choice is in the feed; the rule that checks it; going on without a slice; where slices lose
 - [When slices are made](slices-waves.md): learning a job's next window, waves that halve, and a long window's first nights
 - [Making copies by key](copies-making.md): when rows are sent, which dates are held, how keys and families are chosen, and listing attached tables by day
+- [Work ahead](work-ahead.md): why the default night had few slices, yielding to the night, narrow listings, and a rival that hauls all day and wins
+- [Simulating the day](simulated-day.md): copies made by simulated jobs; 60 TB takes 100 minutes or more, beside a bound of 9 to 49
 - [Reading copies by key](copies-reading.md): keys traced by lineage, names in the feed, columns that change, the planner's choices, and each one's gain
 - [Summing first](slices-sums-first.md): slices for jobs that join a small table, use their date or filter on wrong clocks; why no table's hash is in a recipe
 - [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed

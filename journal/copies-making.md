@@ -63,7 +63,6 @@ If any other file has changed, apart from the oldest dates, it records nothing.
 
 ## Not done
 
-- A listing ahead still lists the whole folder, though it reads only new files. A compaction makes new units, which are copied again.
 - A lost home's slices are made again from their loads, which sends each row twice, where copying the twin's parts would send two sevenths once.
-- The rules for days without idle time (`waves/backlog.go`) stay. Copies are off by default, so those still serve most clusters, and no run was made without them.
-- Slices of recipes are still made where links do not bind.
+
+[Work ahead](work-ahead.md) has what changed later in yielding, listing and the rules for slices.

@@ -17,3 +17,6 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 | `TestThePublishingWriteItselfLooksForDelayedNotices` | `TestAJobPublishesOnlyOnceItsSitesHaveAnswered…` | An answer is now final by itself, so the write has nothing to look for. It still must not come before the answers |
 | `check/bugs/M2847` | The same | Its load failed because the ledger was out of reach. That now succeeds, so its file has a bad row. The verdict is unchanged |
 | `cmd/braid` `TestAReplacementThatIsInterrupted…` | The same | The paused site holds the job through a second table, since dropping a column of its own table is now refused. Every expectation is unchanged |
+
+Checked by a second reader: every removed test of `internal/run/driver` has a successor, and the bodies of the two marked above and of `M2847` were compared with the old ones. The other rewritten bodies were not.
+Those two are weaker, just as stated, so no test now has a job fail for a bad row while a site is dark. One rename is not in the table: `TestAProvisionalJobFailsAtItsDeadline…` is `TestAPinnedJobFailsAtItsDeadline…`, with the same body.
