@@ -115,7 +115,7 @@ func TestAJobThatWasPinnedBeforeASiteCouldTellOfItsFailedLoadStartsAgainAndWaits
 	for _, day := range []string{earlier, yesterday, today} {
 		c.Load("c", "t/"+day, thousandRows("c", day))
 	}
-	back := failInTheDark(t, c, "pause", yesterday)
+	back := failInTheDark(t, c, "kill", yesterday) // a paused voter may find the debt in its socket when it wakes
 	restart := c.Fault("kill: c")
 	back()
 	job, other := c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-03-01'"), c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-02-29'")
@@ -164,7 +164,7 @@ func TestAJobWaitsForADeclaredSiteWhoseFirstLoadFailedInTheDark(t *testing.T) {
 	c := labtest.Start(t, labtest.Sites(3, 1))
 	c.Load("a", "t/"+today, thousandRows("a", today))
 	c.Do("a", "declare", "t", "--sites", "a,c", "--irregular")
-	back := failInTheDark(t, c, "kill", today) // a paused voter may find c's first notice in its socket when it wakes
+	back := failInTheDark(t, c, "kill", today) // a paused voter may find c's debt in its socket when it wakes
 	restart := c.Fault("kill: c")
 	back()
 	job := c.Submit("a", ofToday)

@@ -20,3 +20,4 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 
 Checked by a second reader: every removed test of `internal/run/driver` has a successor, and the bodies of the two marked above and of `M2847` were compared with the old ones. The other rewritten bodies were not.
 Those two are weaker, just as stated, so no test now has a job fail for a bad row while a site is dark. One rename is not in the table: `TestAProvisionalJobFailsAtItsDeadline…` is `TestAPinnedJobFailsAtItsDeadline…`, with the same body.
+| `internal/node` `TestAJobThatWasPinnedBeforeASiteCouldTell…` | The same | The other sites are killed, and not paused, as in its neighbour. It failed its own precondition: the ledger had the debt when they woke, so the job was never pinned. The assertions are unchanged |
