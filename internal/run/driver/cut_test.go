@@ -228,3 +228,54 @@ func TestAJobStartsAgainIfASiteHasLostItsCut(t *testing.T) {
 		t.Errorf("it reads %s rows, and warns of %q", rows, j.Warnings)
 	}
 }
+
+func TestOnlyALargeTailThatDoublesItsPartitionsHasAJobPlannedAgain(t *testing.T) {
+	load := func(partition string, bytes int64) []tabledb.Load {
+		return []tabledb.Load{{Partitions: []tabledb.Partition{{Name: partition, Bytes: bytes}}}}
+	}
+	for name, c := range map[string]struct {
+		tail, pinned []tabledb.Load
+		want         bool
+	}{
+		"it is small":                    {load("p=1", largeTail-1), load("p=1", 1), false},
+		"its partition has as much":      {load("p=1", largeTail), load("p=1", largeTail), false},
+		"only other partitions have any": {load("p=1", largeTail), load("p=2", 9*largeTail), true},
+	} {
+		if got := outweigh(c.tail, tabledb.Table{Loads: c.pinned}); got != c.want {
+			t.Errorf("%s, and planning again is %v", name, got)
+		}
+	}
+}
+
+func TestOnlyAJobThatMayBePartialLeavesOutADarkSiteThatHasJustAGrant(t *testing.T) {
+	table := tabledb.Table{Name: "t", Grants: tabledb.Grants{{Site: "a"}, {Site: "b"}}}
+	sites := someSites{"a": {reachable: true}}
+	for _, partial := range []bool{false, true} {
+		var v MissingInput
+		Inspection{Spec: ledger.Spec{AllowPartial: partial}, sites: viewOf(sites)}.noteDarkGrants(&v, table)
+		without := v.shortfalls(sites.Reachable)
+		if leftOut := len(without) == 1 && without[0].Site == "b" && without[0].LeftOut; leftOut != partial || len(without) > 1 {
+			t.Errorf("with AllowPartial=%v it goes without %v", partial, without)
+		}
+	}
+}
+
+func TestAJobStartsAgainForATailThatADrainedSiteHasHandedOver(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNight(t, "b/0"), t.Context()
+	n.commit(n.begin("b", "t", "p=1", 10, plain), 10)
+	n.commit(n.begin("b", "t", "p=1", 100, plain), 100)
+	j, tables := n.run("FROM t, u")
+	j.Cuts = n.askSite("b", j).Cuts
+	tables[0].Loads = nil // as when an heir has all its published rows
+	handed := func() []string {
+		return sure(handedOver(ctx, n.Ledger, j, tables, func(s piece.Site) bool { return s == "b" }))
+	}
+	if got := handed(); len(got) > 0 {
+		t.Errorf("it starts again for %v, though only the site has its tail", got)
+	}
+	n.publishing(func() { sure(0, tabledb.Barriers{Ledger: &n.Ledger.TableDB}.End(ctx, "b")) })
+	if got := handed(); len(got) != 1 || got[0] != "t" {
+		t.Errorf("it starts again for %v", got)
+	}
+}
