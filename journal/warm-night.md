@@ -31,6 +31,9 @@ The last row is from the pacer's model, with a fall to a twelfth and a round tri
 
 The second to seventh rows together took seed 275031 from 59.2 s and 33.6 MB to 37.4 s and 25.9 MB. `stg_scans` ended at 20.5 s, not 32.0, and `fct_journeys` at 23.9, not 37.6. The last seal itself took 8 s of each night.
 
+With deletion vectors for the `MERGE`, and a site's lead killed 4 s into the night, seed 58976 took 41.2 s and 39.5 s in two runs. The second had the relay, and both sent 22 MB.
+That is far from the aim of 20 s. The loads and seals take 9 s, the first pin 3 to 7 s, and each step of the chain 2 to 9 s, mostly on one slow link or waiting for a core.
+
 ## Wrong guesses
 
 - **The stopped sends seem to be no waste.** In the few that were read, the driver had heard from the receiver before the sender had its acknowledgement, and cancelled a send that was over.

@@ -52,6 +52,8 @@ func TestACommitWhoseAnswerIsLostEndsItsCommandOnce(t *testing.T) {
 	f.loseNextAnswer(func() {})
 	f.is(c.commitLast(begun), nil)
 	f.same([]int{len(f.tail("a").Loads), len(f.loading())}, []int{1, 0})
+	ok(0, f.Log.Publisher.Flush(f.ctx, tabledb.TableID("t")))
+	f.same(f.rows("t"), int64(2))
 }
 
 // Only the notice of success says which folders were searched.

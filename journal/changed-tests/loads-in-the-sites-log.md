@@ -26,3 +26,9 @@ Most tests of package `ledger` are unchanged, but for their fixture. It now writ
 | M2844 | Both jobs must wait while the small rack is down, and both failures are reported once it is back | That rack may have most of the log's voters. The verdict is the same. **Before, the control's failure was reported without that rack** |
 | `TestALoadThatIsUpsetHalfWay…`, its last part | The loader is held before it converts, where its node was stopped before the commit | A drop now needs that node's answer. It still falls between the load's beginning and its commit |
 | `TestASmallLoadTakesFourRoundsOfConsensus` | One round, which publishes it | Stricter |
+
+Checked by a second reader, against the diffs and without running the reproductions. The table is true, and nothing is weaker than it says, with these remarks:
+
+- `TestACommitWhoseAnswerIsLostEndsItsCommandOnce` had stopped counting the table's rows. It now publishes the load and counts them again.
+- `TestALoadThatIsUpsetHalfWay…` no longer drops the table after every split has been stored, so no test on real processes has a drop just before the commit.
+- M3260 and M3266 used to show that one returning node reports the failure. They now need most of the site, so jobs wait longer for the same answer.
