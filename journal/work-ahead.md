@@ -23,8 +23,8 @@ Seed 604117, the third night. "After" has the first four changes below, and they
 | Cause | Change | Its gain |
 |---|---|---|
 | Each site was expected to make as many loads as the day before. After four of its 24, the last seemed to have come, and no wave began again. An attached table meets that on its first day, since only the night had listed it | A site that has outrun its count is forecast by bytes (`waves/arrivals.go`) | `fct_sensors` had 82% of its rows in slices, and not 47% |
-| A site rested for ten times as long as its last listing took, reading and recording included. That was 20 to 45 s in a day of 97 | Only a listing that found nothing counts | With the change above, `stg_scans` had 84%, and not none |
-| A recipe's waves never yielded, and began as soon as their own job had ended. Jobs that waited only for a listing got a slice of the very rows that they were about to send | All slices yield to users' jobs, through lulls of 2 s. A job's own listing no longer counts as the next load (`waves/yield.go`) | 21 MB of the second night, and 2.1 of the third |
+| A site rested for ten times as long as its last listing took, reading and recording included. That was 10 to 45 s in a day of 97 | Only a listing that found nothing counts | With the change above, `stg_scans` had 84%, and not none |
+| A recipe's waves never yielded, and began as soon as their own job had ended. Jobs that waited only for a listing got a slice of the very rows that they were about to send | All slices yield to users' jobs, through lulls of 2 s. A job's own listing no longer counts as the next load (`waves/yield.go`) | 9.8 MB of slices in the second night, and 2.1 in the third |
 | A copy of the last load began in the seconds before the night | A load that completes its date waits for half a gap, and at least 15 s | With the change above, copies sent 0 MB at night in two runs at scale 0.5, against 2.9 in one at 0.15 |
 | `cold_chain` does without a filter for the sake of slices, and so sends six times as much of each row. Its waves stopped as wasteful at 47%, and the night sent 5.4 MB where a cold one sends 1.8 | Such a job is given no slices for 30 runs (`spoiledBy`) | In the package's simulation only. No real run had it |
 | An edited job's old series got slices for four more nights, and its new one none for two | The job takes its history along | Likewise. `warehouse` edits only on its last night |

@@ -6,6 +6,7 @@ import (
 	"context"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -16,13 +17,15 @@ type exceptions map[string]bool
 
 func exceptionsOf(location string, folders []string) exceptions {
 	e := exceptions{}
+	folders = slices.DeleteFunc(slices.Clone(folders), func(folder string) bool { return !strings.HasPrefix(folder, location+"/") })
 	for _, folder := range folders {
-		if below, found := strings.CutPrefix(folder, location+"/"); found {
-			e[location], e[folder] = false, true
-			for above := path.Dir(below); above != "."; above = path.Dir(above) {
-				e[location+"/"+above] = e[location+"/"+above]
-			}
+		e[location] = false
+		for above := path.Dir(strings.TrimPrefix(folder, location+"/")); above != "."; above = path.Dir(above) {
+			e[location+"/"+above] = false
 		}
+	}
+	for _, folder := range folders {
+		e[folder] = true
 	}
 	return e
 }
