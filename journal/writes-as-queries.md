@@ -1,5 +1,7 @@
 # A write is one query
 
+Rows have had numbers since [deletion vectors](deletion-vectors.md), which replaced the ways to find changed rows that are described here.
+
 ## The problem
 
 Tables that grow need INSERT, UPDATE, DELETE and MERGE. The planner, the driver and the sites know only SELECT, and DuckDB gives no syntax tree for a MERGE.
@@ -70,7 +72,7 @@ A lone clause of a join now has no struct, and the check for an ambiguous match 
 
 ## Times
 
-The figures of the last run are in [the reference](../docs/segments.md#what-writes-cost). A day is at most 2.4 MB and takes 0.2 s on one link, so all but the large statements are bound by
+A day is at most 2.4 MB and takes 0.2 s on one link, so all but the large statements are bound by
 their stages and not by the links. A DELETE or an UPDATE in place has two or three stages, and a MERGE about seven.
 
 An earlier run, with another seed, had a struct for a lone clause too. In `braid sql`, the three MERGEs took 3.0, 3.0 and 12.4 s there, against 2.4, 2.8 and 9.6 s after.

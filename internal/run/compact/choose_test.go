@@ -107,3 +107,33 @@ func TestACompactionWaitsForARestAndLongerAfterItHasGivenWay(t *testing.T) {
 		t.Fatal(got)
 	}
 }
+
+// Each night a hundredth of a state table's rows move to a new output. Readers must decode the dead ones too.
+func TestAStateTableStaysCheapToReadNightAfterNight(t *testing.T) {
+	const rows = 100 << 20
+	divided := func(commit, rows int64) output {
+		o := made(commit, 1, 1, rows)
+		o.Segments[0].DividedBy = "id"
+		return o
+	}
+	outputs, rewritten := []output{divided(0, rows)}, int64(0)
+	for night := int64(1); night <= 400; night++ {
+		var moved, stored int64
+		for _, o := range outputs {
+			left := &o.Segments[0].Partitions[0].Rows
+			moved, stored, *left = moved+*left/100, stored+o.Written, *left-*left/100
+		}
+		if outputs = append(outputs, divided(2*night, moved)); stored+moved > rows*6/5 || len(outputs) > 20 {
+			t.Fatalf("on night %d, %d outputs have %d rows", night, len(outputs), stored+moved)
+		}
+		if next := choose(outputs, nil); len(next.segments) > 0 {
+			if len(next.segments) != len(outputs) || !slices.Equal(next.order, []string{"id"}) {
+				t.Fatalf("on night %d, %d of %d outputs are sorted by %q", night, len(next.segments), len(outputs), next.order)
+			}
+			outputs, rewritten = []output{divided(2*night+1, rows)}, rewritten+1
+		}
+	}
+	if rewritten > 400/15 {
+		t.Errorf("the table was written again %d times", rewritten)
+	}
+}
