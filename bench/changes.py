@@ -58,8 +58,8 @@ class Twin:
         return *self.timed(text), changed
 
     def news(self, night: int, one_in: int) -> None:
-        self.both(f"CREATE OR REPLACE TABLE news AS SELECT {ROW.format('n', night)} FROM (SELECT DISTINCT v + (hash(v, {night}, 2) % 20 = 0)::BIGINT * "
-                  f"{night} * 1000000000 AS n FROM numbers WHERE hash(v, {night}) % {one_in} = 0)")
+        self.both(f"CREATE OR REPLACE TABLE news AS SELECT {ROW.format('n', night)} FROM (SELECT DISTINCT v + (hash(hash(v, {night}, 2)) % 20 = 0)::BIGINT * "
+                  f"{night} * 1000000000 AS n FROM numbers WHERE hash(hash(v, {night})) % {one_in} = 0)")
 
     def check(self, after: str) -> None:
         if self.lab.at("a", "sql", DIGEST.format("state")).splitlines()[1] != ",".join(self.duck(DIGEST.format("state"))[0]):

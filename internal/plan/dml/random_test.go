@@ -287,6 +287,8 @@ func TestRandomStatementsFindPlantedBugs(t *testing.T) {
 		"a deleted row stays as one of NULLs":          strings.NewReplacer("clause = 0 AS", "false AS"),
 		"duplicate rows become one":                    strings.NewReplacer("\nUNION ALL ", "\nUNION ", "WHEN dead IS NULL THEN true ", ""),
 		"a column that is not set gets lost":           strings.NewReplacer("CASE WHEN clause IN (", "CASE WHEN false AND clause IN ("),
+		"a row with a NULL key is unchanged":           strings.NewReplacer("IS NOT DISTINCT FROM s.k", "= s.k"),
+		"the NULL partition has another name":          strings.NewReplacer("AS VARCHAR), 'NULL')", "AS VARCHAR), '')"),
 		"a row names its new partition":                strings.NewReplacer("CAST(CAST(old", "CAST(CAST(new"),
 	} {
 		found := false

@@ -18,7 +18,7 @@ const (
 	// Small outputs are merged once there are manySmall, of which none has more than one part in leastGrowth of their bytes.
 	manySmall, leastGrowth = 32, 8
 	// An output is written again once one in wastedOneIn of its rows has gone.
-	// Readers still decode those rows, and this keeps their cost under 1.3 times that of the others.
+	// Readers still decode those rows, which then add a sixth to their work.
 	wastedOneIn = 7
 	// Or once so many statements have deleted from it, since its readers merge their vectors and its table's log keeps their commits.
 	mostVectors = 128
