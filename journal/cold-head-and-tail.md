@@ -53,6 +53,6 @@ The simulator has no slow machines, so only unit tests show the races, and their
 
 ## The heaviest job first
 
-**A wrong guess:** that this would shorten the night. With a quarter of the slots, the rollup's links start at 18 s in place of about 50 s, but this night is bound by CPU, and medium jobs wait a third longer.
-With links a quarter as fast, the links' own quota already starts the rollup at 15 s, where it was 42 s. The smaller queue of anchored batches no longer begins a spell of brief jobs.
+**A wrong guess:** that this would shorten the night. With a third of the slots, the links are busy from 18 s, where before all these changes they idled until 62 s. But this night is bound by CPU, and medium jobs wait a third longer.
+With links a quarter as fast, the links' own quota already starts the rollup at 15 s, where it was 42 s, probably because the smaller queue of anchored batches begins no spell of brief jobs.
 So the largest job gets a third of the slots in such a spell only if its links need longer than the slots need for everything. No simulated night has shown a gain from that.

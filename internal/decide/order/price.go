@@ -10,7 +10,7 @@ func PriceOfCores(rate, slots float64) CorePrice { return CorePrice(rate / max(s
 // A Saving is a way to send fewer bytes, given as the bytes that it spares for a second of a slot's time.
 type Saving float64
 
-// These were measured on real jobs, with each task's fixed costs (journal/one-price.md).
+// These are from real jobs, but for Asking, which is less than was measured to allow for its many small tasks (journal/one-price.md).
 const (
 	TightCoding Saving = 16 << 20
 	// Packing a part spares about a quarter of it, and PackingAgainstSlices nearly all, for the same work.

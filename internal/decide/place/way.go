@@ -91,7 +91,6 @@ type use struct {
 type stream struct {
 	bundle
 	received, sent float64
-	apart          float64 // what it sends, before any merge
 	merged         bool
 }
 
@@ -107,14 +106,14 @@ func (net *network) flow(d *demand, w way) []stream {
 	}
 	for _, s := range w.order {
 		at, next := &streams[s], &streams[w.next[s]]
-		at.sent, at.apart = d.held[s]+at.received, d.held[s]+at.apart
+		at.sent = d.held[s] + at.received
 		if w.merges {
 			if size := at.size(); size < WorthMerging*at.sent {
 				at.sent, at.merged = size, true
 			}
 			next.add(&at.bundle)
 		}
-		next.received, next.apart = next.received+at.sent, next.apart+at.apart
+		next.received += at.sent
 	}
 	return streams
 }
@@ -128,7 +127,7 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 	}
 	streams := net.flow(d, w)
 	for _, s := range w.order {
-		take(net.link(s, w.next[s]), net.Asking.Crossing(streams[s].sent, streams[s].apart))
+		take(net.link(s, w.next[s]), streams[s].sent)
 		if streams[s].merged {
 			take(net.compute(s), d.held[s]+streams[s].received)
 		}
