@@ -8,7 +8,7 @@ A million loads would have taken 7 GB, and at 6,000 a scan cost 20 times that of
 | The site has | It publishes |
 |---|---|
 | Fewer than 20 loads of the table in the last minute | Each load at once, as it is. Its command waits up to 3 s for that, unless the site seems dark |
-| A seal, a `--through`, a debt's beginning or end, a new partition, or a watermark that passes an hour | Its whole tail at once |
+| A seal, a `--through`, a debt's beginning or end, one of a partition's first three loads ([M3670](bugs/M3670.md)), or a watermark that passes an hour | Its whole tail at once |
 | A load of over 256 files or 64 splits | The same, since that load is not merged |
 | Any other load | A batch after a minute, or after 512 loads, or once none has come for eight of the usual gaps |
 
@@ -51,7 +51,29 @@ The members' files may go once the batch is published and no cut reads them. The
 
 ## What it gains
 
-The figures are from `bench/ingest/run.py grow` and `folded`.
+`bench/ingest/run.py grow` loads files of 200 rows into one partition of one node. It ran once, on four cores that other work shared, so the CPU is surer than the time.
+
+| After | A load's CPU | The ledger | The node | A scan's time and CPU |
+|---|---|---|---|---|
+| 200 loads | 58 ms | 0.10 MB | 61 MB | 0.49 and 0.41 s |
+| 6,000 | 58 ms | 0.16 MB | 135 MB | 0.47 and 0.50 s |
+| 15,000 | 79 ms | 0.22 MB | 150 MB | 0.56 and 0.47 s |
+| The same rows as one load | | | | 0.44 and 0.18 s |
+
+**A million loads were not run,** since that takes seven hours at this rate. This run made batches of 512 and no fold. At 15,000 the scan meets its target of twice by time, and misses it by CPU.
+Its cost does not grow, which suggests that it is mostly the few hundred splits of the tail. The ledger's own processes took as much longer for the last loads as the node did, so their 79 ms may be the crowded cores.
+
+By computation, a million loads at seven sites leave about 120 folds of 10 KB, 400 batches of 3.5 KB and 7,000 proofs of dead batches: some 4 MB.
+A node that takes loads remembers 50 bytes for each merged file, which adds 50 MB.
+
+| Each change by itself, at 6,000 loads | Before | After |
+|---|---|---|
+| Batches, by a load's CPU | | 286 ms, since each offer read every batch's list |
+| An index of merged files for offers | 286 ms | 112 ms |
+| The same for a command's announcement | 112 ms | 58 ms |
+| Leaving the loads that come during a merge for the next batch, by the ledger's size | 1.14 MB | 0.16 MB |
+
+`run.py folded` makes a slice of 33 loads, and has them folded with 95 others. The job reused that slice before and after the fold, with the right answer. Dropping one member retired it.
 
 ## What is not built
 

@@ -20,6 +20,8 @@ A delivery was told from the next by the version that brought it, and one write 
 A delivery goes by its position in the site's log too, and a batch counts as its members (`tabledb/deliveries.go`). A partition's first three loads are published at once.
 A cut that has one of those has the gate judge the table again, as it does for a new partition.
 
+A watermark by rows had the same fault. It tells by versions whether a site's rows ran ahead of its partitions' dates, so a load of the same write now counts as earlier if it may be (`tabledb/watermark_rows.go`).
+
 ## The test
 
-`TestEachLoadIsAPieceOfItsDateHoweverItIsPublished` in `internal/run/publish`.
+`TestEachLoadIsAPieceOfItsDateHoweverItIsPublished` in `internal/run/publish`, and `TestALocalDateBesideTimesInUTCIsGivenItsLateness` in `internal/run/driver`.

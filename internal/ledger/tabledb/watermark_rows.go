@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -49,11 +50,12 @@ func WatermarksOf(t Table) (w await.Watermarks) {
 		byOrigin[loads[i].Origin()] = append(byOrigin[loads[i].Origin()], &loads[i])
 	}
 	for _, site := range feedersOf(t, byOrigin) {
+		newest := newestPartition(t, site, dates)
 		stream := await.Stream{
-			Stated: StatedThrough(t, site), Sealed: sealedPeriods(t, site), Newest: newestPartition(t, site, dates),
+			Stated: StatedThrough(t, site), Sealed: sealedPeriods(t, site), Newest: newest,
 			// A writer that states its progress knows of rows that are still on their way, which those that have come cannot show.
 			ByRows: t.Watermark.ByRows && writersThrough(t, site).IsZero(), Lateness: t.Watermark.Lateness,
-			Local: column.Type != "TIMESTAMP WITH TIME ZONE", Rows: sightingsOf(byOrigin[site], column.Name, dates), Open: openLoadsAt(t, site, dates),
+			Local: column.Type != "TIMESTAMP WITH TIME ZONE", Rows: sightingsOf(byOrigin[site], column.Name, dates, newest.Start), Open: openLoadsAt(t, site, dates),
 		}
 		if len(stream.Sealed) > 0 {
 			stream.Leads = leadsOf(byOrigin[site], column.Name, dates)
@@ -125,7 +127,7 @@ func newestPartition(t Table, site piece.Site, dates period.Columns) await.Dated
 				known[part.Name] = p
 			}
 			if part.Rows > 0 && p.End.Sub(p.Start) >= time.Minute {
-				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Version: load.FirstVersion(), Arrived: receivedAt(&load)})
+				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Version: halves * load.FirstVersion(), Arrived: receivedAt(&load)})
 			}
 		}
 	}
@@ -136,7 +138,7 @@ func receivedAt(load *Load) time.Time { return cmp.Or(load.Committed, load.Began
 
 // sightingsOf reads up to three rows' times from each load's bounds. Those still count rows that have left the load, so
 // a time in them counts only while its partition is there.
-func sightingsOf(loads []*Load, column string, dates period.Columns) (rows []await.Sighting) {
+func sightingsOf(loads []*Load, column string, dates period.Columns, newest time.Time) (rows []await.Sighting) {
 	latest := ""
 	for i, load := range slices.Backward(loads) {
 		stats := statsOf(load, column)
@@ -151,7 +153,7 @@ func sightingsOf(loads []*Load, column string, dates period.Columns) (rows []awa
 		for _, text := range texts {
 			at, ok := timeOfBound(text)
 			if ok && (isWhole(load) || hasPartitionAt(load, at, dates)) {
-				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(load), Version: load.FirstVersion()})
+				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(load), Version: cameAt(load, newest, dates)})
 				if text == second && !at.After(receivedAt(load)) {
 					latest = max(latest, second)
 				}
@@ -159,6 +161,18 @@ func sightingsOf(loads []*Load, column string, dates period.Columns) (rows []awa
 		}
 	}
 	return rows
+}
+
+// halves divides each version in two, since one write may publish both a partition's first load and loads that came before it.
+const halves = 2
+
+// cameAt takes a load of a site's log to have come before the newest partition's, if both are of one version and that may be so.
+// That can only hold the watermark back.
+func cameAt(load *Load, newest time.Time, dates period.Columns) int64 {
+	if load.Positions.Last != 0 && (load.Members > 1 && len(load.Partitions) > 1 || !hasPartitionAt(load, newest, dates)) {
+		return halves*load.FirstVersion() - 1
+	}
+	return halves * load.FirstVersion()
 }
 
 // leadsOf compares the first row of each recent load with its first partition, unless some have left it.
@@ -218,7 +232,7 @@ func openLoadsAt(t Table, site piece.Site, dates period.Columns) (open []await.O
 		if load.Site != site || load.Healed || !load.Announces && load.Pending == nil {
 			continue
 		}
-		o := await.OpenLoad{Version: versionIn(load.ID)}
+		o := await.OpenLoad{Version: halves * min(versionIn(load.ID), math.MaxInt64/halves)}
 		for _, part := range load.Partitions {
 			p, dated := dates.Parse(part.Name)
 			if !dated {

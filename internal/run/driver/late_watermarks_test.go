@@ -180,6 +180,14 @@ func TestALocalDateBesideTimesInUTCIsGivenItsLateness(t *testing.T) {
 		if mark := tabledb.WatermarksOf(s.table).Sites[0].Time; mark.Before(midnight) != (minute < 15) {
 			t.Errorf("%d minutes after its own midnight, the site's watermark is %v", minute, mark)
 		}
+		together := s.table // as a site that was dark publishes them
+		together.Loads = slices.Clone(s.table.Loads)
+		for i := range together.Loads {
+			together.Loads[i].Since, together.Loads[i].Positions = 9, tabledb.Positions{First: piece.Position(i + 1), Last: piece.Position(i + 1)}
+		}
+		if mark := tabledb.WatermarksOf(together).Sites[0].Time; minute < 15 && !mark.Before(midnight) {
+			t.Errorf("%d minutes after its own midnight, loads of one write give the watermark %v", minute, mark)
+		}
 	}
 }
 
