@@ -267,8 +267,8 @@ func TestADropTakesUnpublishedLoadsAndTheirFilesCountAsNewAtOnce(t *testing.T) {
 
 func TestADropGoesOnWithoutADarkSiteWhoseUnpublishedLoadsStay(t *testing.T) {
 	c := newCluster(t)
-	c.answering(c.a)
 	c.a.InReach = func(site piece.Site) bool { return site == "a" }
+	c.answering(c.a)
 	wide := ok(c.try(c.ctx, c.a, row{file: "wide", partition: "day=2", n: "1", columns: []piece.Column{{Name: "n", Type: "HUGEINT"}}}))
 	late := ok(c.try(c.ctx, c.b, row{file: "late", partition: "day=1", n: "99999999999999999999", columns: c.table().Columns}))
 	c.same(ok(tabledb.Barriers{Ledger: &c.a.TableDB}.Flush(c.ctx)), "[b]") // as for a backup
