@@ -150,10 +150,15 @@ func sightingsOf(loads []*Load, column string, dates period.Columns, newest time
 		if stats.Inexact {
 			texts = texts[:min(2, len(texts))]
 		}
+		// A load that may have come before the newest partition's first is taken to have. That can only hold the watermark back.
+		came := halves * load.FirstVersion()
+		if load.Positions.Last != 0 && (load.Members > 1 && len(load.Partitions) > 1 || !hasPartitionAt(load, newest, dates)) {
+			came--
+		}
 		for _, text := range texts {
 			at, ok := timeOfBound(text)
 			if ok && (isWhole(load) || hasPartitionAt(load, at, dates)) {
-				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(load), Version: cameAt(load, newest, dates)})
+				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(load), Version: came})
 				if text == second && !at.After(receivedAt(load)) {
 					latest = max(latest, second)
 				}
@@ -165,15 +170,6 @@ func sightingsOf(loads []*Load, column string, dates period.Columns, newest time
 
 // halves divides each version in two, since one write may publish both a partition's first load and loads that came before it.
 const halves = 2
-
-// cameAt takes a load of a site's log to have come before the newest partition's, if both are of one version and that may be so.
-// That can only hold the watermark back.
-func cameAt(load *Load, newest time.Time, dates period.Columns) int64 {
-	if load.Positions.Last != 0 && (load.Members > 1 && len(load.Partitions) > 1 || !hasPartitionAt(load, newest, dates)) {
-		return halves*load.FirstVersion() - 1
-	}
-	return halves * load.FirstVersion()
-}
 
 // leadsOf compares the first row of each recent load with its first partition, unless some have left it.
 func leadsOf(loads []*Load, column string, dates period.Columns) (leads []time.Duration) {
