@@ -47,6 +47,7 @@ A site has at most five members, so a cluster of seven sites pays about half a c
 - A drain at a site of two nodes took the leaving node's vote at once, so the log was on one disk for the whole drain. That node now keeps its vote until it is removed.
 - With one disk after another hanging ([I7](bugs/I7.md)), the steward gave the free seat to the node that it had just removed, and waited for it. The log shrank to one voter while two sound nodes had no seat.
   Such a node is now asked last, and a learner that makes no progress for 5 s keeps no other from trying.
+- The doctor passed while a node that had just joined had no vote yet, and the loss of the first node then stopped the site ([C5](bugs/C5.md)). It now warns until the vote is given, and a log that is short looks for a node three times a second.
 - A new epoch first took only the old copy's database, which lacks the last tenth of a second. It now replays that copy's log too.
 
 ## What is left

@@ -103,7 +103,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	surveyor := survey.New(survey.Config{
 		Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Totals: worker.Totals, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings,
 		Programs: c.Programs, NoPrograms: whyNoPrograms(pool), Machine: machine, LostSigners: func(ctx context.Context) []piece.Node { return membership.LostSigners(ctx, manager) },
-		Lapsed: func() []piece.Node { return membership.Lapsed(manager) }, LogSeats: siteLog.Standings,
+		Lapsed: func() []piece.Node { return membership.Lapsed(manager) }, LogHealth: siteLog.Health,
 	})
 	web.Register(m, gate, surveyor, c.Address)
 	driving.Bind = service.Register(service.Config{

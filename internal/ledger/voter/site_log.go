@@ -139,6 +139,20 @@ func (l *SiteLog) isPrepared(epoch uint64) bool {
 // Urge has the node look for a better member more often.
 func (l *SiteLog) Urge() { l.voter.finder.Urge() }
 
+// Health asks every member how it is. It also says whether a live node has yet to get a vote that is due to it, or the ledger to hear of that.
+func (l *SiteLog) Health(ctx context.Context) (_ []Standing, growing bool) {
+	standings := l.Standings(ctx)
+	memberList, _ := l.voter.known()
+	voters, nodes := memberList.voters(), rosterOf(l.voter.mesh)
+	if len(voters) < nodes.wanted() && len(nodes.free(MemberList{Members: voters}.nodes(), "")) > 0 {
+		return standings, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
+	defer cancel()
+	record, err := core.NewCollection[logRecord](&l.book.Local().Core, logCollection).Get(ctx, l.site())
+	return standings, err == nil && len(voters) == 2 && !slices.Equal(voters, record.MemberList.voters()) // only two voters rely on it
+}
+
 // Standings asks every member how it is.
 func (l *SiteLog) Standings(ctx context.Context) []Standing { return l.voter.Standings(ctx) }
 

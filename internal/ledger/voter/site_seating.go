@@ -172,3 +172,9 @@ func (s *steward) freeAtSite(members []health) []piece.Node {
 	free := slices.DeleteFunc(rosterOf(s.mesh).free(taken, lead), s.invitedLately)
 	return free[:min(len(free), enoughMembers)]
 }
+
+// isShort reports whether the log has fewer voters than its site could give it, or just one, as it has when a second node joins.
+func (s *steward) isShort() bool {
+	memberList, _ := s.known()
+	return len(memberList.voters()) < max(2, rosterOf(s.mesh).wanted())
+}

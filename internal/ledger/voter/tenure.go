@@ -416,6 +416,9 @@ func (t *tenure) noteMark(took time.Duration) {
 func (t *tenure) keepInTouch(ctx context.Context, child *process) error {
 	for s := newSteward(t, child); ctx.Err() == nil; {
 		next := time.Now().Add(greetEvery)
+		if s.acting && t.config.group == siteGroup && s.isShort() { // a node that comes up must not be without a copy for long
+			next = time.Now().Add(3 * hurry)
+		}
 		if memberList, answers := t.round(ctx); s.attend(ctx, memberList, answers) {
 			next = time.Now().Add(3 * hurry)
 		}

@@ -126,8 +126,9 @@ type Checkup struct {
 	Uncounted string
 	// Forged says that it is because of a load that the site did not sign.
 	Forged bool
-	// Log has the members of the site's log.
-	Log []voter.Standing
+	// Log has the members of the site's log. LogGrows says that one more node is about to get a vote.
+	Log      []voter.Standing
+	LogGrows bool
 }
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, lead piece.Node, maxAge time.Duration) Checkup {
@@ -170,7 +171,11 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	aside := make(chan map[piece.Node]string)
 	go func() { aside <- s.findAside(ctx, view.Absent) }()
 	log := make(chan []voter.Standing)
-	go func() { log <- s.LogSeats(ctx) }()
+	go func() {
+		members, growing := s.LogHealth(ctx)
+		c.LogGrows = growing
+		log <- members
+	}()
 	var nodes []piece.Node
 	for _, n := range view.Nodes {
 		nodes = append(nodes, n.Node)

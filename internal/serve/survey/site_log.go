@@ -9,7 +9,7 @@ import (
 
 // logAils reports whether a site's log lacks a member, or has one that does not serve.
 func (c Checkup) logAils() bool {
-	return len(c.Log) == 0 || slices.ContainsFunc(c.Log, func(m voter.Standing) bool { return m.Phase != voter.Serving })
+	return len(c.Log) == 0 || c.LogGrows || slices.ContainsFunc(c.Log, func(m voter.Standing) bool { return m.Phase != voter.Serving })
 }
 
 // tellLog says what is wrong with a site's log.
@@ -35,6 +35,8 @@ func (s Site) tellLog(tell tell) {
 	case 2*serving <= voters:
 		tell(Failure, "bring those nodes back; if their disks are lost, see docs/ledger.md on the sites' logs",
 			"the log of site %s has no quorum, so it cannot load, and jobs wait for it: %d of %d voters serve; %s", s.Name, serving, voters, few(ailing))
+	case len(ailing) == 0:
+		tell(Warning, "ask again in a few seconds, and restart no node there until then", "the log of site %s is changing its voters: it has %d, and another is due", s.Name, voters)
 	default:
 		tell(Warning, "the site replaces them within seconds; restart no other node there meanwhile", "the log of site %s is short of members: %s", s.Name, few(ailing))
 	}

@@ -49,8 +49,8 @@ type Config struct {
 	Totals func() site.Totals
 	Docket func() map[tabledb.JobID]driver.Brief
 	Seats  func(context.Context) []voter.Standing
-	// LogSeats lists the members of this site's log.
-	LogSeats func(context.Context) []voter.Standing
+	// LogHealth is voter.SiteLog.Health.
+	LogHealth func(context.Context) (_ []voter.Standing, growing bool)
 	// LostSigners lists the nodes with the authority's key if all of them have been removed. It may be nil.
 	LostSigners func(context.Context) []piece.Node
 	// Lapsed lists the nodes whose expired certificates this one refuses to renew. It may be nil.

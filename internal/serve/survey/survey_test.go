@@ -222,12 +222,13 @@ func TestTheDoctorTellsOfASitesLog(t *testing.T) {
 		return voter.Standing{Member: voter.Member{Node: node, Learner: learner}, Phase: phase}
 	}
 	for want, log := range map[string][]voter.Standing{
+		"warning: the log of site b is changing its voters":               {member("b/0", voter.Serving, false)},
 		"warning: site b has no log yet":                                  nil,
 		"failure: the log of site b has no quorum":                        {member("b/0", voter.Serving, false), member("b/1", voter.Silent, false)},
 		"warning: the log of site b is short of members: b/1 is catching": {member("b/0", voter.Serving, false), member("b/1", voter.Learning, true)},
 	} {
 		p := sound()
-		p.Sites[1].Checkup.Log = log
+		p.Sites[1].Checkup.Log, p.Sites[1].Checkup.LogGrows = log, len(log) == 1
 		wrong := slices.DeleteFunc(p.Findings(), func(f Finding) bool { return f.Level == OK })
 		if len(wrong) != 1 || !strings.HasPrefix(string(wrong[0].Level)+": "+wrong[0].Text, want) || wrong[0].Advice == "" {
 			t.Errorf("want just %q, got %v", want, wrong)
