@@ -57,7 +57,8 @@ func replay(t *tenure, dir, database string) (*replayedLog, error) {
 	}
 	var replayed replayedLog
 	var end uint64
-	if err := catchPanic(func() (err error) { end, replayed.changing, err = commitAll(logIn(dir)); return err }); err != nil {
+	applied, _ := readApplied(filepath.Join(t.config.Dir, appliedFile)) // without it, more of the log is doubtful
+	if err := catchPanic(func() (err error) { end, replayed.changing, err = commitAll(logIn(dir), applied); return err }); err != nil {
 		return nil, err
 	}
 	memberList, _ := t.known()
@@ -119,7 +120,8 @@ func (t *tenure) applyUpTo(index uint64, orders childOrders, sockets string) (Re
 }
 
 // commitAll marks all of a log as committed, and gives its last index.
-func commitAll(dir string) (end uint64, changing bool, err error) {
+// What the member had applied is committed, though etcd saves that only with the next entry.
+func commitAll(dir string, applied uint64) (end uint64, changing bool, err error) {
 	extent, err := extentOfLog(dir)
 	if err != nil {
 		return 0, false, err
@@ -136,7 +138,7 @@ func commitAll(dir string) (end uint64, changing bool, err error) {
 	end = extent.last.GetIndex()
 	changing = slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
 		var change raftpb.ConfChange
-		return e.GetIndex() > state.GetCommit() && e.GetType() != raftpb.EntryNormal &&
+		return e.GetIndex() > max(applied, state.GetCommit()) && e.GetType() != raftpb.EntryNormal &&
 			(proto.Unmarshal(e.GetData(), &change) != nil || change.GetType() != raftpb.ConfChangeAddLearnerNode)
 	})
 	term := max(state.GetTerm(), extent.last.GetTerm())

@@ -219,3 +219,16 @@ func TestALoneNodeWhoseLogIsCorruptBeginsANewEpoch(t *testing.T) {
 	s.start("a/0")
 	s.wantNewEpoch()
 }
+
+// Etcd saves that an entry is committed only with the next one, and here the vote is the last.
+func TestANodeThatHasJustGotItsVoteCanGoOnAlone(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := startSite(t, 2)
+	s.kill("a/1")
+	s.write()
+	s.start("a/1")
+	s.settle(2)
+	s.kill("a/0")
+	s.wantWhole()
+}
