@@ -26,8 +26,8 @@ These are single runs of `bench/ingest/run.py`, on four cores of a crowded machi
 | | The cluster's CPU for a load, ms, and its kB on the links | 90; 8 | 62; 2 | |
 | `peak --sites 3 --shippers 48 --seconds 30` | Loads a second | 31 | 61 | 300 on 32 cores |
 | | CPU for a load in the cluster and in the loader, ms | 57; 25 | 34; 25 | |
-| `dark --shippers 400 --seconds 150` | Failed loads, of 2,878 | [All](ingest-quick-gains.md) | None | None, in 30 minutes |
-| | From the return to the end of a job that waited, s | Over 240 | 9.9 | 10 |
+| `dark --shippers 400 --seconds 150` | Failed loads, of 2,878 | All, [in an earlier run](ingest-quick-gains.md) | None | None, in 30 minutes |
+| | From the return to the end of a job that waited, s | Not ended when the run was stopped, some 200 s later | 9.9 | 10 |
 
 **CPU binds the peak.** At 59 ms for a load, 300 a second need 18 cores. That is a projection: neither 32 cores nor 30 dark minutes were run.
 A node's profile is flat. A fifth of it is its end of the reads of etcd, and the members take 12 ms for each load.
@@ -172,9 +172,9 @@ A pause that is not used within 12 s is lifted by the site, by a write that make
 
 Two checks can no longer be made before the answer (`tabledb/afterwards.go`). Both leave a debt that holds jobs until `braid forgo`, and lose nothing:
 
-- **A file that two sites confirm before either has heard of the other's.** After it has published, the lead compares those loads' bytes with what other sites had published earlier. The debt names both loads.
-  A job that runs in between counts the file twice. That is a second or so at a quiet site, a minute at a busy one, and the moment of its return at a dark one.
-  To make the check part of the publishing write would have had the sites publish in turn, and would still not cover the jobs that read both tails.
+- **A file that two sites confirm before either has heard of the other's.** A site compares its log's loads with what other sites had published earlier, before it trims them and before it answers a job. The debt names both loads.
+  If both are still in tails, only a job's driver sees them, since each answer has hashes of the cut's files. It has one site publish, and starts again (`driver/twins.go`).
+  At first only the lead compared, after publishing, so a job in between counted the file twice ([M3652](bugs/M3652.md)).
 - **A file that a dark site passes over as loaded, though its rows have been dropped meanwhile.** A site that reaches no majority of the sites notes the partitions in which it passes over published files.
   If a drop has gone on without the site since, those that it touched are owed. The design had the files become their loader's debt, which needs a record for each command.
   A site notices that it is dark only after some seconds, and an offer with both old and new files is not noted before then.

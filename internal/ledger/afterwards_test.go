@@ -22,7 +22,7 @@ func (f fixture) findTwins(site piece.Site) tabledb.FailedLoad {
 	log, id := f.site(site).Log, tabledb.TableID("t")
 	ok(0, log.Publisher.Flush(f.ctx, id))
 	s := ok(log.Publishing.Read(f.ctx, id))
-	ok(log.FindTwins(f.ctx, s.Tail, s.Table, 0))
+	ok(log.FindTwins(f.ctx, s.Tail, s.Table))
 	return f.tail(site).Owed
 }
 

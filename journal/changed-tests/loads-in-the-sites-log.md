@@ -10,7 +10,7 @@ Most tests of package `ledger` are unchanged, but for their fixture. It now writ
 | `TestAVoterThatIsBehind…`, a load of the same file | The offer passes over the file, where the commit was refused | The offer now reads the log's leader. The file still counts once |
 | `TestADelayedNoticeThatSaysNothingNew…` | Renamed, and checks the log too | No notice is marked as delayed |
 | `TestAReplacementThatIsAnnouncedLate…`, `TestAReplacementSparesRowsThatCameAfter…` | The command's id decides, and no clock | An id is read at the log's leader, so it cannot be older than an earlier load. Later rows are still spared |
-| `TestOfTwoCommitsThatCrossOnlyOneBringsAFile` | **Only at one site** | **Weaker, by design.** Two sites both confirm the file. `TestAFileThatTwoSitesConfirmAtOnce…` checks the debt that follows |
+| `TestOfTwoCommitsThatCrossOnlyOneBringsAFile` | **Only at one site** | **Weaker, by design.** Two sites both confirm the file. `TestAFileThatTwoSitesConfirmAtOnce…` checks the debt that follows, and `TestAJobDoesNotCountAFileThatTwoSitesHaveConfirmed` that no job gets past it |
 | `TestASlowCreateTakesNoName…`, `TestASubmissionFailsIfANameHasBeenUsed…` | A listing or a committed load takes the name, in the place of an open load | An open first load no longer holds its name, and its commit is refused instead (`TestAFirstLoadIsRefusedIfAJobHasTakenItsName`) |
 | `TestSeals` | Its table is given the log's open loads | A job's site does that (`driver/cut.go`) |
 | `TestAnInterruptedLoadKeepsItsSplits…`, `TestAttachingAFolderPays…` | They tidy the log after the drop or the attachment | The lead does that once a minute, and `Attach` at once |

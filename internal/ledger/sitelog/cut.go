@@ -105,7 +105,7 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 		} else if cut.HasLeft(tail) {
 			return nil, errors.New("its log no longer has the job's newest loads")
 		} else if cut.Made {
-			return cut.loadsIn(tail), nil
+			return cut.LoadsIn(tail), nil
 		}
 		if !c.log.Log.Store.Watch(ctx, key.String(), int64(tail.Position), func(*clientv3.Event) bool { return true }) {
 			ctxtime.Sleep(ctx, kv.RetryPause)
@@ -119,9 +119,10 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 }
 
 // HasLeft reports whether the log no longer has all the loads of a cut that has been made.
-func (c Cut) HasLeft(tail tabledb.Tail) bool { return len(c.loadsIn(tail)) != c.Loads }
+func (c Cut) HasLeft(tail tabledb.Tail) bool { return len(c.LoadsIn(tail)) != c.Loads }
 
-func (c Cut) loadsIn(tail tabledb.Tail) []tabledb.Load {
+// LoadsIn gives those of the cut's loads that a tail has.
+func (c Cut) LoadsIn(tail tabledb.Tail) []tabledb.Load {
 	loads := tail.After(c.After)
 	return slices.Clip(loads[:len(loads)-len(tail.After(max(c.End, c.After)))])
 }

@@ -26,9 +26,11 @@ type LogHead struct {
 	// HasFailed says that the log may have debts. Failed is where one last began or grew.
 	HasFailed bool           `cbor:"3,keyasint,omitempty"`
 	Failed    piece.Position `cbor:"4,keyasint,omitempty"`
-	// Relied and Compared are for the checks of afterwards.go. Compared is how far the last one that found something has gone.
-	Relied   Reliance       `cbor:"20,keyasint,omitzero"`
-	Compared piece.Position `cbor:"21,keyasint,omitempty"`
+	// Relied and Twinned are for the checks of afterwards.go. Twinned has the loads for which FindTwins has left a debt.
+	Relied  Reliance         `cbor:"20,keyasint,omitzero"`
+	Twinned []piece.Position `cbor:"22,keyasint,omitempty"`
+
+	_ struct{} `retired:"21"`
 }
 
 // A Gate says whether a site may confirm loads of a table by itself.
@@ -142,6 +144,9 @@ type tailMirror struct {
 	index     *indexBuilder
 	published int
 	version   int64
+	// compared says that FindTwins has compared the loads up to a position with a version, and comparedAfter was the head's Failed then.
+	compared      moment
+	comparedAfter piece.Position
 }
 
 func (in *Intake) mirrorOf(id string) *tailMirror {

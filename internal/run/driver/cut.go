@@ -56,12 +56,16 @@ type cutQuestion struct {
 	Told     string
 	// Asking says that the job has yet to be reported as running.
 	Asking bool
+	// Twinned names a table of which its cut and another site's have the same file (twins.go).
+	Twinned string
 }
 
 // A cutAnswer has the Cuts, unless it has Outdated or Why.
 type cutAnswer struct {
 	Cuts    []ledger.Cut
 	Without []tabledb.Shortfall
+	// Contents has, by table, a hash of each file in the cut.
+	Contents map[string][]uint64
 	// Outdated names tables of which the job needs a newer version. That must have the site's loads up to the Position.
 	Outdated []string
 	Position piece.Position
@@ -126,18 +130,19 @@ func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) 
 	all, ctx := errgroup.WithContext(ctx)
 	for i, pin := range q.Pins {
 		cuts[i] = cutting{cutter: c, cutQuestion: q, pin: pin, site: c.book.Log.Site()}
-		all.Go(func() error { return cuts[i].run(ctx) })
+		all.Go(func() error { return cmp.Or(cuts[i].run(ctx), cuts[i].listContents(ctx)) })
 	}
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	var answer cutAnswer
+	answer := cutAnswer{Contents: map[string][]uint64{}}
 	var lacks []MissingInput
 	for _, each := range cuts {
 		if each.outdated {
 			answer.Outdated, answer.Position = append(answer.Outdated, each.pin.Table), max(answer.Position, each.tail.Position)
 		} else if each.cut.End > each.cut.After {
 			answer.Cuts = append(answer.Cuts, ledger.Cut{Table: each.pin.Table, Site: each.site, End: each.cut.End})
+			answer.Contents[each.pin.Table] = each.contents
 		}
 		if answer.Without = append(answer.Without, each.cut.Without...); len(each.lacks.delays) > 0 {
 			lacks = append(lacks, each.lacks)
@@ -167,6 +172,7 @@ type cutting struct {
 	tail     tabledb.Tail
 	lacks    MissingInput
 	outdated bool
+	contents []uint64
 }
 
 func (c *cutting) key() sitelog.CutKey {
@@ -202,8 +208,13 @@ func (c *cutting) look(ctx context.Context) (err error) {
 		return err
 	}
 	after, hasShare := c.pin.Published[c.site]
-	if c.lacks = (MissingInput{}); c.cut.Made || c.Heard {
+	if c.lacks = (MissingInput{}); c.Twinned == c.pin.Table {
+		c.outdated = true
+		return c.book.Log.Publisher.Flush(ctx, c.tail.ID)
+	} else if c.cut.Made || c.Heard {
 		return c.lookAgain(ctx, hasShare)
+	} else if err := c.findTwins(ctx); err != nil {
+		return err
 	}
 	wasOwed := c.cut.Owed
 	if err := c.findLacks(ctx); err != nil {

@@ -46,6 +46,7 @@ type inquiry struct {
 	began time.Time
 	// sites are those whose answers the job's record lacks.
 	sites []piece.Site
+	twins twinFinder
 
 	mu      sync.Mutex
 	unheard map[piece.Site]concern
@@ -188,6 +189,7 @@ func (a *attempt) ask(q *inquiry, site piece.Site, question cutQuestion) {
 		case answer.Why != "":
 			question.Told = answer.Why
 			q.hold(site, wait{why: answer.Why, remedy: answer.Remedy, causes: answer.Causes})
+		case q.twins.find(site, answer.Contents, &question.Twinned):
 		default:
 			q.hear(site, answer, true)
 			for question.Heard = true; ; {

@@ -40,8 +40,6 @@ type worker struct {
 	// marks has the grant as it was first seen with each position, the oldest first.
 	marks   []mark
 	trimmed time.Time
-	// compared is how far the published loads have been compared with other sites'.
-	compared piece.Position
 }
 
 type mark struct {
@@ -81,7 +79,7 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		w.marks = nil
 		return 0, nil
 	}
-	if w.compared, err = w.Ledger.Log.FindTwins(ctx, s.Tail, s.Table, w.compared); err != nil {
+	if _, err := w.Ledger.Log.FindTwins(ctx, s.Tail, s.Table); err != nil {
 		return 0, err
 	}
 	return lookEvery, w.trim(ctx, s)
