@@ -7,6 +7,8 @@ Status: a limit
 
 [M733](M733.md) and [M675](M675.md) left two limits. A restore forgets the writes that came after its copy. And a restore from too old a copy can be corrected only for a time.
 
+A site's log now saves [some of the newest loads](../site-ingest.md#backups-restores-drains-and-old-disks), but no older ones, and no other write.
+
 ## Why the first has no fix
 
 A restore is for when most voters' disks are lost, so a write may have been on those alone. The files of later loads and jobs are still there, but they are synced before the write that confirms them.

@@ -17,3 +17,4 @@
 | `TestAFullLedgerRefusesOnlyNewWork…` | Another site shows that the ledger has not heard of a refused first load's table | The loader's own site can now forgo that load. It also checks that the ledger hears once there is room |
 | `TestOneOfTwoSitesConfirmsNoDropOfRowsAlone` | It drops one site's rows, and not the table | A whole table's drop is now refused outright while a site with a grant is down, so it would not reach the rule that the test is about |
 | C5 | Its control also waits until the node that has returned has a copy of the site's log | The control is the case in which that node is back in time for its copies. The trial itself is unchanged |
+| M2277, a limit | It loses the site's log too | The log now saves that one load, which would hide the limit. It still shows the same forgotten write |
