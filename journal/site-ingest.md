@@ -128,7 +128,7 @@ A job that waits at the gate pins and asks when the gate opens. The gate goes by
 | A load was judged against a later version, and the table has lost rows or changed its columns since V | It could read both a dropped file and its second load |
 | The tail begins a partition, and the gate would have held or warned the job with it | It would read one site's rows of a date that the others have not loaded or sealed |
 | The tail has over 256 MB, and more than all sites have in its partitions in V | The plan might broadcast a table that has become large |
-| It has waited over 2 s for another site, and a load has failed here meanwhile | It would finish without that load ([M2202](bugs/M2202.md)) |
+| It has had to wait for another site, and a load has failed here meanwhile | It would finish without that load ([M2202](bugs/M2202.md)) |
 
 It does so once for each site, unless it has waited for a debt. The job's record keeps the log's position at that moment (`Job.Overtook`), and the next cut may end before a load that does not fit, if that load is later.
 

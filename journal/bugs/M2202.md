@@ -39,6 +39,11 @@ We did not judge the table's open failures instead. A load that had failed and b
 
 No round trip. A job discards its early work even if the failed load is in a partition that it does not read.
 
+## With the sites' logs
+
+A failure is now in its site's log. A job that has been held up asks its other sites once more before it shows as running, and starts again if a load has failed there since their cuts.
+At first it did so only after a wait of 2 s, and the script showed the bug again, since its dark site was back sooner. Now any failed or waiting answer counts, and so does a second's silence.
+
 ## The test
 
-`TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin` in `internal/run/driver`, and the script in `check/bugs`.
+`TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt` in `internal/run/driver`, and the script in `check/bugs`.

@@ -10,7 +10,7 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 | `TestAPinStaysProvisionalWhileASiteKeepsANoticeOfItsTable` | `TestAJobWaitsForASiteThatHasNeverHadItsTableOnceThatSaysItIsLoading` | The same wait, and then the rows |
 | `TestASiteThatAnswersAfterThePinIsFinal…` | `TestASiteThatAnswersAfterAJobRuns…` | The same, and the job must also keep the rows of a tail |
 | `TestAFailureOnAProvisionalPinCountsOnlyOnceThatIsFinal` | `TestAFailureGivesWayToASiteThatHasTheJobPinnedAgain` | **This promise is narrower.** A failure waits 5 s for the sites, and no longer for a dark one. That site's rows are not mapped before it answers, so its correction of its own bad row cannot come too late |
-| `TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin` | `TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt` | It also has a load that was repeated. **The job must have waited for 2 s,** since the check now costs a round trip |
+| `TestALoadThatFailsWhileAJobWaitsForASiteDropsItsPin` | `TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt` | It also has a load that was repeated. **The job must have been held up,** by a site that failed to answer, said that it waits, or took over a second. The check now costs a round trip |
 | `TestAJobThatHasDroppedItsPinAsksItsSitesAgain`, `TestAJobStopsAskingAgainIfItsPinsAreAlwaysDropped`, `TestAJobThatHasDroppedItsPinPassesOver…` | `TestASiteThatNeverStopsReplacingStartsAJobAgainOnlyOnce` | The bound is one restart, where it was 16. The rows are exact, and `braid retry` forgets the bound |
 | `TestADarkSiteThatLoadsATableIsAwaited…` | The same | An open first load now shows in the grant's record, and it has one more case |
 | `TestWhatBecomesOfAnAwaitedLoad`, `TestAJobThatAwaitsAnAnnouncement…`, `TestALateSiteMayLoadTheRestButNotForEver` | The same | The same cases and expectations, on what the site's log shows |

@@ -34,6 +34,8 @@ const (
 	briefJob = 2 * time.Second
 	// Between near sites it takes less: so many times as long as asking them did. Until that write, the job is reported as waiting.
 	briefInquiries = 3
+	// soundInquiry is longer than sound sites take to answer, with a brief wait for their open loads.
+	soundInquiry = 2 * firstWord
 	// askAgainAfter is the pause after a question that has failed.
 	askAgainAfter = 250 * time.Millisecond
 	// recheckEvery is how often a job that is held up asks whether its sites still have their cuts.
@@ -56,7 +58,9 @@ type inquiry struct {
 	// heardAt has the sites that load the job's tables, and have answered. It is nil once again has been closed; see askOnceMore.
 	heardAt map[piece.Site]time.Time
 	again   chan struct{}
-	heard   chan struct{} // closed and replaced whenever a site has answered
+	// heldAt is when a site that the job must wait for last failed to answer, or said that it waits.
+	heldAt time.Time
+	heard  chan struct{} // closed and replaced whenever a site has answered
 	// final says that there has been a moment at which the job waited for no site.
 	final bool
 	// blocked is since when the job has waited for some site without a break, and inVain says that it has had nothing else to do meanwhile.
@@ -215,7 +219,9 @@ func (q *inquiry) hold(site piece.Site, w wait) {
 	if _, unheard := q.unheard[site]; unheard && w.why != "" {
 		q.unheard[site] = debtor
 	}
-	q.held[site] = w
+	if q.held[site] = w; q.unheard[site] == debtor {
+		q.heldAt = time.Now()
+	}
 }
 
 // hear ends the wait for a site.
@@ -274,7 +280,7 @@ func (q *inquiry) awaited() (now standing) {
 // as it would at the gate. So the job waits for a second answer of those that are in reach. It needs the lock.
 func (q *inquiry) askOnceMore() {
 	for site, at := range q.heardAt {
-		if time.Since(at) > briefJob {
+		if at.Before(q.heldAt) || time.Since(at) > soundInquiry {
 			q.unheard[site] = loader
 		}
 	}

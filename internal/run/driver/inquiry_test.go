@@ -124,7 +124,12 @@ func TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt(t *testing.T) {
 		j, _ := n.run("FROM t, u")
 		a := n.drive(j)
 		n.awaitAnswer(a, "a")
-		time.Sleep(briefJob)
+		heard := time.Now()
+		meshtest.Eventually(t, "site b has failed to answer", func() bool {
+			a.inquiry.mu.Lock()
+			defer a.inquiry.mu.Unlock()
+			return a.inquiry.heldAt.After(heard)
+		})
 		if n.failToBring("p=1", 10); repeated {
 			n.bring("p=1", 10, tabledb.Intent{})
 		}
