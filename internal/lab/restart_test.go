@@ -96,6 +96,7 @@ func TestWorkForAForgottenPinDoesNotCount(t *testing.T) {
 	c.Must(cluster.Each(all, (*cluster.Node).Kill))
 	for _, n := range all {
 		c.Must(os.RemoveAll(filepath.Join(n.Data, "ledger")))
+		c.Must(os.RemoveAll(filepath.Join(n.Data, "site-log"))) // or site b would publish its load again
 	}
 	c.Do("a", "restore", backup, "--config", all[0].Config())
 	c.Must(cluster.Each(all, (*cluster.Node).Restart))

@@ -17,3 +17,6 @@ In `check/bugs/M2205`, the loads at the cut-off sites now fail by a malformed ro
 
 Checked by a second reader: the bodies of the tests that the table names, up to its last row, and `M2205`, were compared with the old ones, and are as strict. The changes to their fixtures were not read.
 `M2205` now accepts any failing exit status of the load that sets it up, where it demanded 5.
+
+`TestWorkForAForgottenPinDoesNotCount` in `internal/lab` now loses the sites' logs with the ledger. Otherwise site b publishes its load from after the backup again, as it should, and the second pin has that too.
+The value that the test reported when it failed was that of all three loads, and not of the forgotten pin's two. Its expectation is the same. No second reader has checked this change.
