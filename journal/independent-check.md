@@ -1047,3 +1047,27 @@ The judge already passed over a job that a reply showed running after the remova
 
 It now also goes by the end that braid records for the job, except in a run with a wrong clock. That trusts one more word of braid's, but `two_sites_at_success` still hashes such a job's parts.
 A job that ends just before the removal does still fails the check, in a doctored history. The kept record passes the new rule.
+
+## Shippers, copies, chains and the sites' logs
+
+The client `shippers` and its judge were written by a model that wrote none of the copies, watermarks, deletion vectors or sites' logs. It did write the sharing of a link among gateways, which links of these rates never use.
+All runs shared their cores, at load averages of 70 to 240. `alone` runs have only that client.
+
+| Seed | Code | Run | Result |
+|---|---|---|---|
+| 82001 | 8f4f34e1 | `alone` | A job waited for good after a lot was dropped. That is [documented](../docs/waiting.md), so the client now loads again after a drop |
+| 82001, 82002 | 8f4f34e1 | `alone` | Both failed only because the run had not dropped the lab's own tables before it looked for leftovers |
+| 82005 | e45d931a | `alone` | Passed |
+| 82003 | 55589a64, the sites' logs | `alone`, `dark-loads` | Passed, with 35 loads confirmed in the dark |
+| 82004 | The same | The same | **Jobs waited for a lost log.** See below. Under the new rule for wipes it passed, at cbf8b981 |
+| 82006 | cbf8b981 | The default, with `--heal` | Passed: 61 faults, 4,089 calls and 369 outputs |
+| 82007 | 2d78f551 | `alone`, `dark-loads`, 76 faults | **A site could not load for 200 s** ([M3651](bugs/M3651.md)). No row was wrong |
+
+A trial by hand cut a site off for 75 s. A watermark and a seal that were stated there held. So did a repeated file, a file that two sites loaded, and a drop beside the dark site.
+It also found **a short answer:** a stream's date no longer stayed open once its loads were published together. Both finds were mended before the logs were merged.
+
+### Seed 82004: two of a log's three disks in five seconds
+
+The check wiped a second node of a site of three while the first one's new member was being promoted. The log began a new epoch, and jobs waited for `braid forgo`, as [the manual](../docs/ledger.md) says they will.
+The check already wipes only disks that the ledger can spare. It now asks the same of the site's log, by the members' own disks (`logs_outlive`).
+**That is a promise which the sites' logs have weakened.** Before, such a site went on as long as each file had a copy.
