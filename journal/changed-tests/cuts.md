@@ -21,3 +21,26 @@ All are in `internal/run/driver`, unless they are named with a folder. Their loa
 Checked by a second reader: every removed test of `internal/run/driver` has a successor, and the bodies of the two marked above and of `M2847` were compared with the old ones. The other rewritten bodies were not.
 Those two are weaker, just as stated, so no test now has a job fail for a bad row while a site is dark. One rename is not in the table: `TestAProvisionalJobFailsAtItsDeadline…` is `TestAPinnedJobFailsAtItsDeadline…`, with the same body.
 | `internal/node` `TestAJobThatWasPinnedBeforeASiteCouldTell…` | The same | The other sites are killed, and not paused, as in its neighbour. It failed its own precondition: the ledger had the debt when they woke, so the job was never pinned. The assertions are unchanged |
+
+## A further comparison
+
+A second reader, a model, compared the tests of every row above with those of 8f4f34e1, and their fixture in `night_test.go`. It also read the changes to existing tests in `internal/node` and to existing reproductions in `check/bugs`.
+It ran nothing, and did not read the code under test. Every row is true as written, except for the first three below.
+
+| Test | What is weaker |
+|---|---|
+| `TestWhatBecomesOfAnAwaitedLoad` | For a removed site, the test itself now skips the call that notes open loads. So it no longer shows that such a site's open load holds no job. That rule is now in `inquiry.go`, and no test of this package gives an inquiry a removed site |
+| `TestASiteThatNeverStopsReplacingStartsAJobAgainOnlyOnce` | It does not assert that the second attempt asks the site again, which `TestAJobThatHasDroppedItsPinAsksItsSitesAgain` did. It checks only the rows and the attempt |
+| `TestAJobPublishesOnlyOnceItsSitesHaveAnswered…` | It has no case in which a site has answered and the job must still not publish. The old test had one, for a late load. Here that would be an answer which says that the pin is out of date |
+| `TestAFailureGivesWayToASite…` | Narrower, as its row says. It also no longer checks that the waiting job's status names the failure and the silent site |
+| `TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt` | Narrower, as its row says |
+| `TestAKeptVerdictAndASleepingJobAgreeWithAFreshJudgement` | **It was not listed.** Its random histories no longer compare waits for open loads, which have left the gate, and every site publishes after each step. The tests of those waits in this package are now fixed cases |
+
+These changes were not listed either, and loosen no assertion:
+
+- `TestASmallJobWaitsForTwoRoundsOfConsensus` no longer excuses the read of delayed notices, so it is stricter.
+- `TestALateSiteMayLoadTheRestButNotForEver` is handed the site's activity, where it worked that out from the table's loads. Its times are the same.
+- `LACKS_INPUT` in `check/bugs/plain.py` counts one more reason as a lasting wait, "may have lost its newest".
+
+Every test function that is gone since 8f4f34e1 is listed in this folder, by its name, its file or its package. Those of `storage/outbox` and `announce_batch_test.go` are listed only as a whole, in [loads-in-the-sites-log.md](loads-in-the-sites-log.md), with successors for one promise.
+That page names none for these: a site's backlog takes one write, one table's backlog does not delay another's, and a notice of version 1 is read. The reader did not establish whether other tests cover them.

@@ -20,3 +20,19 @@ Checked by a second reader: the bodies of the tests that the table names, up to 
 
 `TestWorkForAForgottenPinDoesNotCount` in `internal/lab` now loses the sites' logs with the ledger. Otherwise site b publishes its load from after the backup again, as it should, and the second pin has that too.
 The value that the test reported when it failed was that of all three loads, and not of the forgotten pin's two. Its expectation is the same. No second reader has checked this change.
+
+## A further comparison
+
+A second reader, a model, compared the tests that this page names, and `M2205`, with those of 8f4f34e1. It also read the changes to `fixture_test.go`, `ledgerBytes` and `stores`, and ran nothing.
+It did not read the new helpers behind them (`ledgertest.Loader`, `siteSet`, `trimLogs` and `tidyLogs`), the code under test, or every other changed test of `internal/ledger`. No test file there has "provisional" in its name and has changed.
+
+Every row is true. These check less than they did:
+
+| Test | What is weaker |
+|---|---|
+| All that use `loseNextAnswer` | The fixture spares every write whose first operation puts a grant's record, whatever it is for. So none of them loses the answer to such a write |
+| `TestTheLedgerDoesNotGrowWithSplitsOrFiles`, and those that use `stores` | They look only after the logs are trimmed. So they say nothing of a log's size before that, or of whether it holds a withheld value |
+| `M2205` | Besides the exit status, it no longer checks that the loader is told that jobs wait. Its verdict is the same |
+| `TestAnAnnouncementHoldsNoDrain…` | **This change was not listed.** It ended by demanding that no load is open, and now demands only that the refused announcement is not |
+
+`TestAnUndecodableInterruptedLoadDoesNotExpire` was not listed either. Its record has moved to the site's log, and its assertion is the same.
