@@ -118,7 +118,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	running.Go(func() error { c.outbox(m).empty(ctx, book.Log); return nil })
-	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
+	together(ctx, book.Log.WatchReach, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
 		whileLeading(ctx, m, siteLog.Lead, ingesting, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
 	})
 	return running.Wait()

@@ -28,3 +28,7 @@ Two keepers that both returned with empty disks still ended the wait ([M3262](M3
 ## The test
 
 `check/bugs/M3190_keeper_with_a_new_disk_ends_the_wait_for_a_failed_load.py`, which shows the bug without the fix.
+
+## With the site's log
+
+The log replaced the keepers, and the bug came back for a site that has never had the table, since jobs wait only 3 s for such a site. Its lead now makes them wait if its log is down and has not answered since the site was cut off, or since that node started (`sitelog/unheard.go`).

@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -23,6 +24,8 @@ type Log struct {
 	*tabledb.Intake
 	// Publishing is the Intake's Publisher.
 	Publishing *Publisher
+
+	wasDark atomic.Bool // see WatchReach
 }
 
 // New makes a node's handle on the log in a store.

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -126,6 +127,13 @@ func (c cutter) serve(m *mesh.Mesh) {
 }
 
 func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) {
+	hasShare := slices.ContainsFunc(q.Pins, func(pin tabledb.Pin) bool { return len(pin.Published) > 0 }) // then the job waits in any case
+	if site := c.book.Log.Site(); len(q.Pins) > 0 && !hasShare && !q.Heard && !q.Spec.AllowPartial && c.book.Log.MayHideFailures(ctx) {
+		return &cutAnswer{
+			Why:    fmt.Sprintf("site %s has yet to say whether a load failed there while it was cut off, since its log does not answer", site),
+			Remedy: fmt.Sprintf("see `braid doctor`, and start most nodes of site %s again", site), Causes: []piece.Cause{{Kind: piece.ForDark, Site: site}},
+		}, nil
+	}
 	cuts := make([]cutting, len(q.Pins))
 	all, ctx := errgroup.WithContext(ctx)
 	for i, pin := range q.Pins {
