@@ -19,7 +19,7 @@ Checked by a second reader: the bodies of the tests that the table names, up to 
 `M2205` now accepts any failing exit status of the load that sets it up, where it demanded 5.
 
 `TestWorkForAForgottenPinDoesNotCount` in `internal/lab` now loses the sites' logs with the ledger. Otherwise site b publishes its load from after the backup again, as it should, and the second pin has that too.
-The value that the test reported when it failed was that of all three loads, and not of the forgotten pin's two. Its expectation is the same. No second reader has checked this change.
+The value that the test reported when it failed was that of all three loads, and not of the forgotten pin's two. Its expectation is the same. A second reader, a model, read this change: it adds one line, which makes the restore forget that load as it did before, and the test is as strict. The reader did not check the reported value.
 
 ## A further comparison
 
