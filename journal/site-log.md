@@ -49,6 +49,7 @@ A site has at most five members, so a cluster of seven sites pays about half a c
   Such a node is now asked last, and a learner that makes no progress for 5 s keeps no other from trying.
 - The doctor passed while a node that had just joined had no vote yet, and the loss of the first node then stopped the site ([C5](bugs/C5.md)). It now warns until the vote is given, and a log that is short looks for a node three times a second.
 - The same reproduction showed that a node which had just got its vote would not go on alone until the log had had another write. Etcd had not yet saved that the vote was committed, so it looked doubtful. What a member has applied now counts as committed.
+- If one of two founders died before the first election, the other would not go on alone, since it was marked as still catching up. A founder no longer is.
 - A new epoch first took only the old copy's database, which lacks the last tenth of a second. It now replays that copy's log too.
 
 ## What is left

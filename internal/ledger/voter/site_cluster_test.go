@@ -38,6 +38,14 @@ type site struct {
 }
 
 func startSite(t *testing.T, size int) *site {
+	s := newSite(t, size)
+	s.start(s.nodes...)
+	s.settle(min(size, 3) + 2*min(size/7, 1))
+	return s
+}
+
+// newSite starts no node.
+func newSite(t *testing.T, size int) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	s := &site{t: t, ctx: ctx, dir: t.TempDir(), ledger: ledgertest.Client(t), logs: map[piece.Node]*SiteLog{}, stops: map[piece.Node]func(){}}
 	s.epochs, s.confirmed = map[sitelog.Epoch]bool{}, map[string]int64{}
@@ -51,8 +59,6 @@ func startSite(t *testing.T, size int) *site {
 			stop()
 		}
 	})
-	s.start(s.nodes...)
-	s.settle(min(size, 3) + 2*min(size/7, 1))
 	return s
 }
 

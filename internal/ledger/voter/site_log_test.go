@@ -232,3 +232,15 @@ func TestANodeThatHasJustGotItsVoteCanGoOnAlone(t *testing.T) {
 	s.kill("a/0")
 	s.wantWhole()
 }
+
+func TestAFounderGoesOnAloneIfTheOtherNeverStarts(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	s := newSite(t, 2)
+	s.start("a/0")
+	l, own := s.logs["a/0"], Member{Seat: newSeat(), Node: "a/0"}
+	founders := newMemberList(l.nextOrigin(Origin{}), 0, []Member{own, {Seat: newSeat(), Node: "a/1"}})
+	s.check(l.claim(s.ctx, founders))
+	s.check(l.voter.invite(s.ctx, own, founders))
+	s.wantWhole()
+}

@@ -392,6 +392,11 @@ func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	if err := writeNewSeat(v.config.Dir, in.Seat, in.MemberList, earlier); err != nil {
 		return nil, err
 	}
+	if in.MemberList.Index == 0 { // a founder of a site's log has nothing to catch up with
+		if err := removeForGood(filepath.Join(v.config.Dir, learningFile)); err != nil {
+			return nil, err
+		}
+	}
 	v.learn(in.MemberList)
 	v.sit(in.Seat, true)
 	return &struct{}{}, nil
