@@ -1050,7 +1050,7 @@ A job that ends just before the removal does still fails the check, in a doctore
 
 ## Shippers, copies, chains and the sites' logs
 
-The client `shippers` and its judge were written by a model that wrote none of the copies, watermarks, deletion vectors or sites' logs. It did write the sharing of a link among gateways, which links of these rates never use.
+The client `shippers` and its judge were written by a model that wrote none of the copies, watermarks, deletion vectors or sites' logs. No run has shown a fold under faults, since a fold needs loads that are three minutes old and a closed hour. That model did write the sharing of a link among gateways, which links of these rates never use.
 All runs shared their cores, at load averages of 70 to 240. `alone` runs have only that client.
 
 | Seed | Code | Run | Result |
@@ -1062,6 +1062,8 @@ All runs shared their cores, at load averages of 70 to 240. `alone` runs have on
 | 82004 | The same | The same | **Jobs waited for a lost log.** See below. Under the new rule for wipes it passed, at cbf8b981 |
 | 82006 | cbf8b981 | The default, with `--heal` | Passed: 61 faults, 4,089 calls and 369 outputs |
 | 82007 | 2d78f551 | `alone`, `dark-loads`, 76 faults | **A site could not load for 200 s** ([M3651](bugs/M3651.md)). No row was wrong |
+| 6501 | The sites' logs, before the merge | The default, on four cores that also ran other tests, at a load average of 248 | **Failed:** 45 waits outlasted their patience, and one read of a table had an unexpected lot. Two statements on that table were last seen running when their client gave up, and the lot fits one of them. All 207 outputs were right. Its files were deleted, so it was not judged again |
+| 82008, 82009 | dc813426 | `alone`, `dark-loads` | Both passed |
 
 A trial by hand cut a site off for 75 s. A watermark and a seal that were stated there held. So did a repeated file, a file that two sites loaded, and a drop beside the dark site.
 It also found **a short answer:** a stream's date no longer stayed open once its loads were published together. Both finds were mended before the logs were merged.

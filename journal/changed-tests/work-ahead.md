@@ -8,3 +8,5 @@
 | `sim`: `noteSlices` | Passes over a part with no reader | It only counts what was reached, and a real slice may have empty parts |
 
 Checked by a second reader, against the diff: each row is true. The slicer's two tests no longer cover loopback, where the expected result is now that no slice is made; `TestNoSliceIsMadeWhileLinksDoNotBind` has that for the decider only.
+
+`TestNoCommandShowsAMarkedValueOutside` of `lab/residency` also needs a slice, so it now runs on links of 8 Mbps. No assertion changed. Nobody else has checked that.

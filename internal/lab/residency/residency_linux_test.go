@@ -43,7 +43,7 @@ func TestNoPlanSendsAMarkedValueOut(t *testing.T) {
 }
 
 func TestNoCommandShowsAMarkedValueOutside(t *testing.T) {
-	w := start(t)
+	w := start(t, scenario.FullMesh(labtest.Sites(5, 1), 8, 4)...) // slices are made only where links bind
 	w.step("declarations", declarations)
 	w.step("tables that grow", tablesThatGrow)
 	w.step("errors", failingJobs)
