@@ -19,3 +19,8 @@ A job with `--allow-partial` does not wait for the debt. It counts both loads, a
 ## The test
 
 `TestAJobDoesNotCountAFileThatTwoSitesHaveConfirmed` in package `driver`.
+
+## A seal hid it
+
+A site that was cut off loaded a file which another site had, and sealed the day. The seal then settled the debt as it does a failed load's, and the job gave 4 rows for 2.
+No seal now settles a debt that came to light afterwards: this one, a lost log's, or a file that was passed over in the dark. The test has that case.

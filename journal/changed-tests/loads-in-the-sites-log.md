@@ -32,3 +32,8 @@ Checked by a second reader, against the diffs and without running the reproducti
 - `TestACommitWhoseAnswerIsLostEndsItsCommandOnce` had stopped counting the table's rows. It now publishes the load and counts them again.
 - `TestALoadThatIsUpsetHalfWay…` no longer drops the table after every split has been stored, so no test on real processes has a drop just before the commit.
 - M3260 and M3266 used to show that one returning node reports the failure. They now need most of the site, so jobs wait longer for the same answer.
+
+## `TestOneSeed` of `lab/chaos`
+
+Three sites load one page at the same moment, and two used to be refused. Now all three may confirm it, and the test hung on the debt that follows. Its client now applies the remedy: all but one site drop the day, load again, and run `braid forgo`.
+The race, the seed, the faults and the check that each page counts once are unchanged. It is weaker in one way: a `forgo` would also end a debt that braid had wrongly kept. Nobody else has checked this.

@@ -23,7 +23,7 @@ import (
 
 // The table diary gains one day after another, and its retention policy drops the old ones. Three sites write each
 // day at the same moment, so their commits and seals cross. Each loads a page of its own, and each also offers one
-// page that is the same at all three, and must count once.
+// page that is the same at all three, and must count once. If several confirm it, all but one drop it again, as the manual says.
 const (
 	diarists, pageRows = 3, 100
 	commonPage         = diarists
@@ -63,51 +63,102 @@ func (r *run) writeDay(ctx context.Context, day int64) error {
 	r.diary.begun.Store(day)
 	dir := filepath.Join(r.cluster.Dir(), "diary", dateOf(day))
 	defer os.RemoveAll(dir)
-	var sites errgroup.Group
+	// A try that a fault cut short may be given up only after the next has ended. A seal then asks for the loads again.
+	for hadTwins := false; ; {
+		holders, err := r.writePages(ctx, dir, day)
+		hadTwins = hadTwins || len(holders) > 1
+		if err == nil && hadTwins {
+			err = r.keepOne(ctx, holders, day)
+		}
+		sealed := false
+		if err == nil && len(holders) <= 1 {
+			sealed, err = r.sealDay(ctx, day)
+		}
+		if sealed {
+			r.diary.written.Store(day)
+		}
+		if sealed || err != nil {
+			return err
+		}
+	}
+}
+
+// atEachDiarist runs at all three sites at once, and lists those at which the answer was yes.
+func (r *run) atEachDiarist(do func(page int, site piece.Site) (bool, error)) (sites []piece.Site, err error) {
+	var all errgroup.Group
+	var yes [diarists]bool
 	for i, site := range r.holders[:diarists] {
-		sites.Go(func() error {
-			// A try that a fault cut short may be given up only after the next has ended. The seal then asks for the loads again.
-			for again := true; again; {
-				var loads errgroup.Group
-				for _, page := range []int{i, commonPage} {
-					loads.Go(func() error {
-						return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page)
-					})
-				}
-				again = false
-				if err := errors.Join(loads.Wait(), r.insist(ctx, site.Name, func(err error) bool {
-					again = strings.Contains(err.Error(), "load them first")
-					return again
-				}, "seal", "diary", "day="+dateOf(day))); err != nil {
-					return err
-				}
-			}
-			return nil
+		all.Go(func() (err error) {
+			yes[i], err = do(i, site.Name)
+			return err
 		})
 	}
-	err := sites.Wait()
-	if err == nil {
-		r.diary.written.Store(day)
+	err = all.Wait()
+	for i, site := range r.holders[:diarists] {
+		if yes[i] {
+			sites = append(sites, site.Name)
+		}
 	}
+	return sites, err
+}
+
+// writePages returns the sites that have the common page.
+func (r *run) writePages(ctx context.Context, dir string, day int64) ([]piece.Site, error) {
+	return r.atEachDiarist(func(page int, site piece.Site) (bool, error) {
+		var own errgroup.Group
+		own.Go(func() error {
+			_, err := r.writePage(ctx, site, filepath.Join(dir, fmt.Sprint(site, page)), day, page)
+			return err
+		})
+		lost, err := r.writePage(ctx, site, filepath.Join(dir, fmt.Sprint(site, commonPage)), day, commonPage)
+		return !lost, errors.Join(err, own.Wait())
+	})
+}
+
+// keepOne is the remedy for a file that several sites have confirmed, since each confirms its own loads.
+func (r *run) keepOne(ctx context.Context, holders []piece.Site, day int64) error {
+	never, partition := func(error) bool { return false }, "day="+dateOf(day)
+	_, err := r.atEachDiarist(func(_ int, site piece.Site) (bool, error) {
+		if slices.Index(holders, site) > 0 {
+			return false, r.insist(ctx, site, never, "drop", "--table", "diary", "--site", string(site), "--partition", partition)
+		}
+		if len(holders) > 1 {
+			return false, nil
+		}
+		return false, r.insist(ctx, site, never, "forgo", "diary", partition)
+	})
 	return err
 }
 
-func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day int64, page int) error {
+func (r *run) sealDay(ctx context.Context, day int64) (bool, error) {
+	sealed, err := r.atEachDiarist(func(_ int, site piece.Site) (bool, error) {
+		refused := false
+		err := r.insist(ctx, site, func(err error) bool {
+			refused = strings.Contains(err.Error(), "load them first")
+			return refused
+		}, "seal", "diary", "day="+dateOf(day))
+		return !refused, err
+	})
+	return err == nil && len(sealed) == diarists, err
+}
+
+func (r *run) writePage(ctx context.Context, site piece.Site, dir string, day int64, page int) (lost bool, err error) {
 	rows := "page,line\n"
 	for line := range pageRows {
 		rows += fmt.Sprintf("%d,%d-%d-%d\n", page, day, page, line)
 	}
 	folder := filepath.Join(dir, "day="+dateOf(day))
 	if err := errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, fmt.Sprint("page-", page, ".csv")), []byte(rows), 0o600)); err != nil {
-		return err
+		return false, err
 	}
-	return r.insist(ctx, site, func(err error) bool {
-		lost := page == commonPage && strings.Contains(err.Error(), "load with --append")
+	err = r.insist(ctx, site, func(err error) bool {
+		lost = page == commonPage && strings.Contains(err.Error(), "load with --append")
 		if lost {
 			r.countRace()
 		}
 		return lost
 	}, "load", "--workers", "1", "diary", dir)
+	return lost, err
 }
 
 // insist repeats a command until it works, or fails in a way that is expected.

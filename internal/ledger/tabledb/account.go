@@ -70,14 +70,26 @@ func newDebtMirror(table string) *core.Mirror[Debt] {
 // failed to load from a folder that it has attached since, as a refused Delta or Iceberg table is.
 func (a *account) strikeSettled() {
 	now := a.h.Latest()
-	settles, settled := now.settles(FailedLoad{Site: a.site, Since: a.since()}), map[string]bool{}
+	settles := a.settling(now, a.since())
 	at, attached := now.Attachment(a.site)
 	a.strike(func(_ string, part OwedPart) bool {
-		if _, known := settled[part.Partition]; !known {
-			settled[part.Partition] = settles(part.Partition)
-		}
-		return settled[part.Partition] || 0 < part.Failed && part.Failed <= a.h.DroppedAt || attached && part.Failed <= at.Since && at.holds(part.Folder+"/")
+		return settles(part) || 0 < part.Failed && part.Failed <= a.h.DroppedAt || attached && part.Failed <= at.Since && at.holds(part.Folder+"/")
 	})
+}
+
+// settling gives the test of whether a seal or an expiry has ended a part of a debt.
+func (a *account) settling(now Table, since int64) func(OwedPart) bool {
+	tests, settled := map[string]func(string) bool{}, map[Owing]bool{}
+	return func(part OwedPart) bool {
+		o := Owing{Partition: part.Partition, Why: part.Why}
+		if tests[o.Why] == nil {
+			tests[o.Why] = now.settles(FailedLoad{Site: a.site, Since: since, Owing: []Owing{o}})
+		}
+		if _, known := settled[o]; !known {
+			settled[o] = tests[o.Why](o.Partition)
+		}
+		return settled[o]
+	}
 }
 
 // since is the table's first version after the newest failure.
@@ -160,8 +172,8 @@ func (a *account) add(run piece.Owner, d Debt) error {
 		return kv.Unanswered{Err: err}
 	}
 	a.strikeRun(run)
-	isSettled := now.settles(FailedLoad{Site: a.site, Since: a.h.Version + 1})
-	if d = gained.pay(d).without(func(part OwedPart) bool { return isSettled(part.Partition) }); len(d.Parts) == 0 {
+	isSettled := a.settling(now, a.h.Version+1)
+	if d = gained.pay(d).without(func(part OwedPart) bool { return isSettled(part) }); len(d.Parts) == 0 {
 		return nil
 	}
 	if _, known := a.debts[d.Loader]; !known && len(a.debts) >= mostLoaders {

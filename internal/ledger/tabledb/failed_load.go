@@ -282,6 +282,8 @@ func (t Table) unsettled() (open []FailedLoad) {
 // by any later rows, but a failed load is not: the next hour's files say nothing of those that failed.
 func (t Table) settles(s FailedLoad) func(partition string) bool {
 	expired, sealed, sealedByHeir := t.OwedInVain(), t.SealedAt(s.Site), t.SealedAt(s.Heir)
+	// A seal vouches for the files that a site knew of. It says nothing of what came to light afterwards, such as a file that another site has too.
+	heedsSeals := !slices.ContainsFunc(s.Owing, func(o Owing) bool { return o.Why != "" })
 	types := typesOf(t)
 	reloads := !s.Dropped && t.Retention.Reopened && s.Since > t.Retention.Advanced // it was bringing expired dates back
 	return func(partition string) bool {
@@ -289,7 +291,7 @@ func (t Table) settles(s FailedLoad) func(partition string) bool {
 			return (l.Origin() == s.Site || l.Origin() == s.Heir) && s.Since != 0 && s.Since <= l.FirstVersion() &&
 				slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && types.Parse(partition).Contains(types.Parse(p.Name)) })
 		}
-		return !reloads && expired(partition) || sealed(partition) || sealedByHeir(partition) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
+		return !reloads && expired(partition) || heedsSeals && (sealed(partition) || sealedByHeir(partition)) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 	}
 }
 

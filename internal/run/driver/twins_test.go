@@ -16,17 +16,22 @@ func TestAJobDoesNotCountAFileThatTwoSitesHaveConfirmed(t *testing.T) {
 	for name, c := range map[string]struct {
 		published []piece.Site
 		owing     piece.Site
+		sealed    bool
 	}{
-		"both are published":   {[]piece.Site{"b", "a"}, "a"},
-		"one is published":     {[]piece.Site{"a"}, "b"},
+		"both are published":   {[]piece.Site{"b", "a"}, "a", false},
+		"one is published":     {[]piece.Site{"a"}, "b", false},
+		"the other is sealed":  {[]piece.Site{"a"}, "b", true},
 		"neither is published": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNight(t, "b/0")
-			n.commit(n.begin("b", "t", "p=1", 10, plain), 10)
-			offer := tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("twin"), Partition: "p=1", Fingerprint: tabledb.Fingerprint{Content: piece.Name("rows")}}}}
+			n.commit(n.begin("b", "t", "day=2020-01-01", 10, plain), 10)
+			offer := tabledb.Offer{Sources: []tabledb.Source{{ID: piece.Name("twin"), Partition: "day=2020-01-01", Fingerprint: tabledb.Fingerprint{Content: piece.Name("rows")}}}}
 			for _, site := range []piece.Site{"a", "b"} {
 				n.commit(sure(n.books[site].Log.BeginLoad(t.Context(), "t", piece.Node(site+"/0"), offer)), 100)
+			}
+			if c.sealed {
+				sure(0, n.books["b"].Log.Seal(t.Context(), "t", "day=2020-01-01"))
 			}
 			for _, site := range c.published {
 				n.flush(site, "t")
