@@ -185,3 +185,25 @@ The small fixes of [M3333](bugs/M3333.md) and [M3334](bugs/M3334.md) came after 
   Without the detector it takes 3.9 s of CPU time, and took 4.0 at c29452b6, so nothing has slowed it. The limit is unchanged, and so this test can fail again on such a machine.
 - `TestBraidChoosesKeysAndJoinsTheirFamilies` once waited in vain for the doctor to propose a copy, before 573d0a5a. Copies were then proposed only on links of under 2.1 MB/s, and the test's links of 2 MB/s measure 1.1 to 3.8. The threshold is now 8 MB/s. That cause is inferred, and was not reproduced.
 - `TestCopiesGiveEachRowOnceAsTheirTableChanges` hung for half an hour of commits, since its third load of one day kept that day open under the new rule for streams. [That load is now another site's](changed-tests/reading-copies.md).
+
+## The runs that brought in the sites' logs
+
+| Commit | Beside | Result |
+|---|---|---|
+| f6f44fea | Eight developers' tests, at a load average of up to 270 | The quick tests and the simulator passed. It was stopped by hand after 16 minutes, since the code had moved on |
+| fe50e6ba | A few other tests, at 60 to 160 | Every package without the race detector, and all reproductions. Its failures are below |
+| 43280923 | The end of that run | Eight packages under the race detector. No race, and one failure of a bug that had been mended meanwhile |
+
+| Failed | Cause | What was done |
+|---|---|---|
+| C5, M2845 | The doctor passed before a new node had its vote in its site's log, and such a node would not go on alone | Mended |
+| `TestAMoveThatTheHeirHasGivenUpIsBegunAgain`; `TestSlicesAreEvictedFromAFullDisk`, in the later run | A log's founder would not go on alone if its partner died before the first election | Mended |
+| M2202, M3190 | The new design had brought back two short answers | Mended |
+| `TestAJobThatWasPinnedBeforeASiteCouldTell...` | Its set-up raced the site's publishing | [The test was changed](changed-tests/cuts.md) |
+| M2277, `TestWorkForAForgottenPinDoesNotCount` | A site's log now saves a load that a restore used to lose | Both now lose the log too |
+| `TestNoCommandShowsAMarkedValueOutside` | No slice is made on loopback any more | [Its links are now slow](changed-tests/work-ahead.md) |
+| `TestOneSeed` of `lab/chaos` | It hung, since three sites may now all confirm one file. Tracing that showed **a wrong answer,** in which a seal hid such a file ([M3652](bugs/M3652.md)) | Mended, and [the client applies the remedy](changed-tests/loads-in-the-sites-log.md) |
+| M931 | Its seed's world shifted with the scheduler, and now needs 297 s of the simulator's 240 | [It is a limit](bugs/M931.md), and is expected to show. Nobody else has checked that |
+| G2 | Dropping a table of 131,073 partitions outlasted the ledger's deadline. Alone it takes 7.2 s, and took 6.6 before | **Not mended.** It can fail again on crowded cores |
+
+M2563 broke once in a developer's run, when a `SELECT 1` had files at three sites. **Its cause is not known.**
