@@ -207,3 +207,6 @@ The small fixes of [M3333](bugs/M3333.md) and [M3334](bugs/M3334.md) came after 
 | G2 | Dropping a table of 131,073 partitions outlasted the ledger's deadline. Alone it takes 7.2 s, and took 6.6 before | **Not mended.** It can fail again on crowded cores |
 
 M2563 broke once in a developer's run, when a `SELECT 1` had files at three sites. **Its cause is not known.**
+
+The whole of CI then began at 56a801f6, and failed after two minutes in `TestAFollowerCountsEachRowOnce...`. A follower released its folder's lock only by closing it, so a child that another test had just forked held it a moment longer.
+That is from reading, and was not reproduced. The follower now unlocks first.

@@ -97,12 +97,17 @@ func open(c Config) (f *follower, unlock func(), err error) {
 		return nil, nil, err
 	}
 	f = &follower{Config: c, now: time.Now, warned: map[string]bool{}}
+	// Closing alone would leave the lock with any child that has been forked and has yet to run its program.
+	unlock = func() {
+		_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)
+		lock.Close()
+	}
 	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		err = fmt.Errorf("another follower uses %s: %w", c.State, err)
 	} else if err = f.read(); err == nil {
-		return f, func() { lock.Close() }, nil
+		return f, unlock, nil
 	}
-	lock.Close()
+	unlock()
 	return nil, nil, err
 }
 
