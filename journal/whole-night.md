@@ -64,6 +64,20 @@ These lost, or gained nothing. `whole-night-trials.patch` has their switches, on
 | A late hop takes a relay, and the rest of its route stands | within 0.5% of the 8 s rule | More code for the same gain |
 | A job's first hops go before its later ones: by arrival; near its end | 1.000 ± 0.010; 1.005 ± 0.009 | |
 
+## Taking them out did not help
+
+**The cold night is now slower than at c29452b6, and the cause is not known.** These are `backlog --scale 2` on 32 cores, in turns, with the three changes taken out (4f3578bf). All answers were right.
+
+| Seed | Seconds | MB on the links | CPU seconds | Small jobs' median; slowest, s |
+|---|---|---|---|---|
+| 222724 | 174, then **199** | 1,363, then 1,548 | 1,518, then 1,750 | 13.1; 28.0, then 14.5; 24.9 |
+| 485906 | 165, then **197** | 1,628, then 1,816 | 1,341, then 1,834 | 12.6; 21.9, then 15.9; 23.3 |
+| 844668 | 194, then **207** | 1,519, then 1,681 | 1,397, then 1,687 | 10.6; 18.1, then 14.3; 20.8 |
+
+The cores waited 47 to 380 s for their host, and most in the second seed's later run. With the changes in, on other seeds, the night was 0 to 13% slower and sent 7% more. So it was a wrong guess that they were the cause, and they may have been hiding part of it.
+Every site sends about a tenth more. `backlog` was not timed between c29452b6 and these runs, so the suspects are many: [the one price](one-price.md), which packs and asks less; the wider batches; the links' new order and probes; and the planner's new rules.
+Bisect by bytes first, which crowded cores do not distort.
+
 ## What stands in the way
 
 On the real runs c29452b6 took 1.31, 1.02 and 1.11 times `optimum.py`. That is a yardstick from older sizes and no strict bound, but it leaves no room for 1.4 times by placement and order. That needs fewer bytes.
