@@ -210,3 +210,6 @@ M2563 broke once in a developer's run, when a `SELECT 1` had files at three site
 
 The whole of CI then began at 56a801f6, and failed after two minutes in `TestAFollowerCountsEachRowOnce...`. A follower released its folder's lock only by closing it, so a child that another test had just forked held it a moment longer.
 That is from reading, and was not reproduced. The follower now unlocks first.
+
+At 9978eb9e `TestACopySurvivesFaults` failed: half of a copy was not made again within five minutes. The test ran a job about every second while it waited, and copying now yields to jobs until they pause for 2 s, or for an hour.
+That is from the log and the code. The test's tries now pause. **The product is as it was,** so a cluster that is never idle and gets no loads waits up to an hour for a lost copy.

@@ -10,3 +10,5 @@
 Checked by a second reader, against the diff: each row is true. The slicer's two tests no longer cover loopback, where the expected result is now that no slice is made; `TestNoSliceIsMadeWhileLinksDoNotBind` has that for the decider only.
 
 `TestNoCommandShowsAMarkedValueOutside` of `lab/residency` also needs a slice, so it now runs on links of 8 Mbps. No assertion changed. Nobody else has checked that.
+
+`awaitCopied` of `run/slicer` now rests for 5 s after a job that found a slice astray. Its assertions are the same. Nobody else has checked that.
