@@ -152,5 +152,18 @@ Its cores waited 94 s for their host. The last loads and seals took 3.5 s.
 | Work ahead goes on during the night | 13 MB in 3,028 tasks | Find out why it does not rest |
 | The bytes of 24 hours | 1,304 MB against 577, which is 2.26 times, for a target of 2 | Copy fewer keys, and stop slices that a copy serves |
 
-[The manual](../docs/performance.md#a-night-that-recurs) has three more seeds at ed833901, in turns and without debug logs. Their days sent 240, 433 and 403 MB that the night did not save.
+Three more seeds at ed833901, in turns and without debug logs, took 57, 60 and 90 s against 123, 132 and 160 when cold. Their days sent 240, 433 and 403 MB that the night did not save.
 The third night took 90 s where the others took 57 and 60, and was not traced. The cores of those six runs waited 24 to 109 s for their host.
+
+## With deletion vectors, shorter chains and the sites' logs: 9978eb9e
+
+[The manual](../docs/performance.md#a-night-that-recurs) has these three nights. They had no debug logs, so **the table above has not been made again,** and only the jobs' ends are known.
+They had one earlier night where the others had two, to save time. All 418 outputs of each commit were right, and the cores waited 37 to 88 s for their host.
+
+| Seed | Last seal, s | `stg_scans` | `fct_journeys` | The `MERGE`; its MB | `mart_undelivered`; its MB |
+|---|---|---|---|---|---|
+| 418263 | 2.4 | 16 | 19 | 27; 12 | 33; 7 |
+| 790514 | 2.5 | 15 | 17 | 32; 13 | 39; 10 |
+| 236981 | 3.3 | 31 | 33 | 40; 8 | 50; 9 |
+
+The same chain still ends the night. Its last two steps take 14 to 22 s, and its first takes 13 to 28 s for 4 to 6 MB. The night's 331 to 347 CPU seconds alone need 11 s of the 32 cores.
