@@ -213,3 +213,5 @@ That is from reading, and was not reproduced. The follower now unlocks first.
 
 At 9978eb9e `TestACopySurvivesFaults` failed: half of a copy was not made again within five minutes. The test ran a job about every second while it waited, and copying now yields to jobs until they pause for 2 s, or for an hour.
 That is from the log and the code. The test's tries now pause. **The product is as it was,** so a cluster that is never idle and gets no loads waits up to an hour for a lost copy.
+
+In the same run M2205 showed [its short answer](bugs/M2205.md) again. It is now listed as open, and as a race.

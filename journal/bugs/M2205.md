@@ -1,7 +1,7 @@
 # M2205: a job that has gone back to waiting never asks its sites again, and finishes without a load that failed at a cut-off site
 
 Kind: wrong answer
-Status: fixed
+Status: open, a race
 
 ## Who found it
 
@@ -46,3 +46,8 @@ After a restart, a job also waits for a site that had answered and has gone dark
 ## The test
 
 `TestAJobThatHasDroppedItsPinAsksItsSitesAgain` and `TestAJobStopsAskingAgainIfItsPinsAreAlwaysDropped` in `internal/run/driver`, and the script in `check/bugs`.
+
+## It came back with the sites' logs
+
+At 9978eb9e the reproduction showed the bug once, after passing in earlier runs. A job that has waited for one site asks the others again, but waits for that second answer only while a site is in reach (`askOnceMore` in `driver/inquiry.go`).
+If c already counts as dark then, the job goes on without it. That is from reading. The likely fix is to give each site its first concern again, and not `loader`, so that a site with a share is waited for as it was at the gate. It has not been tried.
