@@ -215,3 +215,5 @@ At 9978eb9e `TestACopySurvivesFaults` failed: half of a copy was not made again 
 That is from the log and the code. The test's tries now pause. **The product is as it was,** so a cluster that is never idle and gets no loads waits up to an hour for a lost copy.
 
 In the same run M2205 showed [its short answer](bugs/M2205.md) again. It is now listed as open, and as a race.
+M2268 broke there too. Its replacement had sent its commit before the script could pause it, so it rightly came first, and the script's next load offered a replaced file again. That load now has its own folder.
+The assertion is the same, but a run in that order proves less. Nobody else has checked the change.

@@ -28,7 +28,7 @@ with plain("b/1", "c/1", "a/1", "a/2", "a/3") as c:
         c.stop("a/1")
         c.start("b/1")
         c.start("c/1")
-        c.must("load", "scans", put("logs", "confirmed"), "--patience", "3m", site="a", limit=240)
+        c.must("load", "scans", put("more", "confirmed"), "--patience", "3m", site="a", limit=240)
         c.start("a/1")
         os.killpg(slow.pid, signal.SIGCONT)
         assert slow.wait(timeout=240) in (0, 3)
