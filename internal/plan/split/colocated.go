@@ -43,8 +43,10 @@ func (c colocation) best() (best colocation, ok bool) {
 	d := c.draft
 	// Where a copy has the rows, only the newest are sent, and no keys.
 	isEligible := func(s side) bool { return s.scan != nil && !c.of(s.columns...).Restricts() && s.copied(s.key[0]) == 0 }
+	// If each site has its own range of one side's keys, a plain shuffle reduces that range there. Rows that lie beside those then stay too.
+	hasOwnRanges := func(s side) bool { return s.key[0].Local }
 	if d == nil || !d.joins || d.ordered || len(d.key) == 0 || !c.allows(colocatedShuffle) || !c.allows(semiJoinFilter) ||
-		!rel.All(d.sides, isEligible) || d.sides[0].key[0].Local {
+		!rel.All(d.sides, isEligible) || slices.ContainsFunc(d.sides, hasOwnRanges) {
 		return best, false
 	}
 	for c.term = range d.key {
@@ -145,7 +147,11 @@ func (c colocation) paysAfterAll(strays piece.Observed, oneIn int64) bool {
 	most := slices.MaxFunc(strays.Sides, func(a, b piece.ObservedSide) int { return cmp.Compare(a.Rows, b.Rows) })
 	staying := 1 - float64(strays.Rows)/float64(max(1, most.Rows))
 	rows := float64(strays.Rows * oneIn)
-	return rows <= maxBroadcastRows && c.broadcastCost(rows*strayBytes) <= c.moved(c.draft.bytes())*staying
+	cost := c.broadcastCost(rows * strayBytes)
+	if oneIn > 1 { // all the keys have yet to be tracked
+		cost += c.moved(c.trackedBytes())
+	}
+	return rows <= maxBroadcastRows && cost <= c.moved(c.draft.bytes())*staying
 }
 
 // keptAtHome puts a site before the key of a flow's stage: that of the row itself, or none for a stray. Equal keys get the same one.
