@@ -37,7 +37,7 @@ import (
 //	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	delayed/<table>/<site>         the loaders' commands of which a site told late; see overlooked.go
 //	owed/<table>/run/<load>        what an open command owes; see debt_store.go
-//	owed/<table>/by/<site>/<hash>  what a loader's failed commands owe
+//	owed/<table>/by/<hash>[/<n>]   in a site's log, a page of what a loader's failed commands owe; see debt_pages.go
 //	loaded/...                     not read or written, and may be left in a ledger
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	gained/<site>                  written as a site opens a load of any table, or gains an output while it drains; see leave.go

@@ -1,20 +1,16 @@
 package tabledb
 
-// This file keeps the debts of a site's failed commands, one record for each loader.
+// This file keeps the debts of a site's failed commands, by loader. debt_pages.go stores them.
 
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
-
 	"braid/internal/base/piece"
-	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 )
 
@@ -27,23 +23,18 @@ type account struct {
 	// h is the site's view.
 	h    History
 	site piece.Site
-	// debts, changed and written are by the loader's name. The last has the revision of its record.
+	// debts, changed and stored are by the loader's name.
 	debts   map[string]Debt
 	changed map[string]bool
-	written map[string]int64
+	stored  map[string]debtPages
 	// failed says that add has recorded a failure, and endsReliance that oweIfDropped has.
 	failed, endsReliance bool
-}
-
-func (a *account) key(loader string) string {
-	name := piece.Name(loader)
-	return loadersPrefix(a.h.Id) + hex.EncodeToString(name[:])
 }
 
 // readAccount needs no guard but the head's.
 func (t *LogTxn) readAccount() (*account, error) {
 	h, err := t.siteView()
-	a := &account{t: t, h: h, site: t.errand.Site(), debts: map[string]Debt{}, changed: map[string]bool{}, written: map[string]int64{}}
+	a := &account{t: t, h: h, site: t.errand.Site(), debts: map[string]Debt{}, changed: map[string]bool{}, stored: map[string]debtPages{}}
 	if err != nil || !t.log.Log.mayOwe() {
 		return a, err
 	}
@@ -56,14 +47,16 @@ func (t *LogTxn) readAccount() (*account, error) {
 		return nil, err
 	}
 	for _, r := range m.debts.Records {
-		a.debts[r.Value.Loader], a.written[r.Value.Loader] = r.Value, r.Written
+		if a.stored[r.Value.Loader] == nil {
+			a.stored[r.Value.Loader] = debtPages{}
+		}
+		a.stored[r.Value.Loader][r.Value.number] = r.Value
+	}
+	for loader, pages := range a.stored {
+		a.debts[loader] = pages.joined()
 	}
 	a.strikeSettled()
 	return a, a.oweIfDropped()
-}
-
-func newDebtMirror(table string) *core.Mirror[Debt] {
-	return core.NewMirror(loadersPrefix(table), func(stored *mvccpb.KeyValue) (d Debt, _ error) { return d, kv.Decode(stored.Value, &d) })
 }
 
 // strikeSettled leaves out what a seal, an expiry or the table's drop has ended. It also leaves out what the site
@@ -79,16 +72,18 @@ func (a *account) strikeSettled() {
 
 // settling gives the test of whether a seal or an expiry has ended a part of a debt.
 func (a *account) settling(now Table, since int64) func(OwedPart) bool {
-	tests, settled := map[string]func(string) bool{}, map[Owing]bool{}
+	tests, settled := map[string]func(string) bool{}, map[[2]string]bool{}
 	return func(part OwedPart) bool {
-		o := Owing{Partition: part.Partition, Why: part.Why}
-		if tests[o.Why] == nil {
-			tests[o.Why] = now.settles(FailedLoad{Site: a.site, Since: since, Owing: []Owing{o}})
+		if tests[part.Why] == nil {
+			tests[part.Why] = now.settles(FailedLoad{Site: a.site, Since: since, Owing: []Owing{{Why: part.Why}}})
 		}
-		if _, known := settled[o]; !known {
-			settled[o] = tests[o.Why](o.Partition)
+		key := [2]string{part.Partition, part.Why}
+		is, known := settled[key]
+		if !known {
+			is = tests[part.Why](part.Partition)
+			settled[key] = is
 		}
-		return settled[o]
+		return is
 	}
 }
 
@@ -103,7 +98,19 @@ func (a *account) since() (version int64) {
 }
 
 // summary has no partitions if nothing is owed.
-func (a *account) summary() FailedLoad { return failedLoadOf(a.site, a.since(), a.debts) }
+func (a *account) summary() FailedLoad {
+	return failedLoadOf(a.site, a.since(), a.debts, a.t.errand.mirrorOf(a.h.Id).briefOwed)
+}
+
+// briefOwed is Brief for the partitions of the site's debts. Every read of the tail asks for it, and they seldom differ from the last read's.
+func (m *tailMirror) briefOwed(partitions []string) []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !slices.Equal(partitions, m.owed) {
+		m.owed, m.owedInBrief = partitions, Brief(partitions)
+	}
+	return slices.Clone(m.owedInBrief)
+}
 
 // table is the site's view, with the debts as they are now in the place of the published ones.
 func (a *account) table() Table {
@@ -192,11 +199,7 @@ func (a *account) add(run piece.Owner, d Debt) error {
 func (a *account) save() bool {
 	t := a.t
 	for _, loader := range slices.Sorted(maps.Keys(a.changed)) {
-		if t.Guard(a.key(loader), a.written[loader]); len(a.debts[loader].Parts) > 0 {
-			t.Put(a.key(loader), a.debts[loader])
-		} else {
-			t.Delete(a.key(loader))
-		}
+		a.stored[loader].save(t, loader, a.debts[loader])
 	}
 	if head := t.log.Log; a.failed {
 		head.HasFailed, head.Failed = true, piece.Position(t.Revision+1)

@@ -83,6 +83,9 @@ type OwedPart struct {
 	Failed int64 `cbor:"14,keyasint,omitempty"`
 	// Why tells the user of an unknown debt that no command has left.
 	Why string `cbor:"15,keyasint,omitempty"`
+
+	// page is the number of the debtPage that it was read from, or 0 if it is new.
+	page int
 }
 
 // An OwedFile is one version of one file. Its hashes take in its partition.
@@ -228,7 +231,9 @@ func groupingOf(partitions []string, most int) func(partition string) string {
 	for _, groupOf := range coarser {
 		groups := map[string]bool{}
 		for _, name := range partitions {
-			groups[groupOf(name)] = true
+			if groups[groupOf(name)] = true; len(groups) > most {
+				break
+			}
 		}
 		if len(groups) <= most {
 			return groupOf
@@ -295,7 +300,7 @@ func unknownIn(partitions []string) (d Debt) {
 
 // each changes every part, and leaves out those that then owe nothing.
 func (d Debt) each(change func(OwedPart) OwedPart) Debt {
-	var parts []OwedPart
+	parts := slices.Grow([]OwedPart(nil), len(d.Parts))
 	for _, part := range d.Parts {
 		if part = change(part); part.size() > 0 {
 			parts = append(parts, part)
@@ -306,7 +311,9 @@ func (d Debt) each(change func(OwedPart) OwedPart) Debt {
 }
 
 func (d Debt) without(goes func(OwedPart) bool) Debt {
-	d.Parts = Except(d.Parts, goes)
+	if slices.ContainsFunc(d.Parts, goes) {
+		d.Parts = Except(d.Parts, goes)
+	}
 	return d
 }
 

@@ -4,7 +4,7 @@ package tabledb
 //
 // An open command's debt is under owed/TABLE/run/, for as long as the command has an open load. It is written with that load,
 // and jobs wait for the load. When one of those loads is given up, the debt is copied into its loader's, under owed/TABLE/by/.
-// A failure writes the table's head, so that no payment misses it. A payment guards only the debts that it changes, so many go side by side.
+// A failure writes the table's head, so that no payment misses it. A payment guards only the pages that it changes, so many go side by side.
 
 import (
 	"cmp"

@@ -215,7 +215,7 @@ func TestADebtIsToldWithItsLoaderACountAPathAndTheRemedy(t *testing.T) {
 		"a loader without a name owes 1 file and 1 unsearched path of day=1, such as /in/c | braid forgo t day=1": {files: files("day=1:/in/a:a:s"), unsearched: files("/in/c")},
 		"loader x owes 5000 files of day=1, in /in | braid forgo t day=1 --loader x":                              {loader: "x", files: many(5000, "day=1:/in/%d:a:s")},
 	} {
-		o := failedLoadOf("a", noted, map[string]Debt{failure.loader: failure.debt()}).Owing[0]
+		o := failedLoadOf("a", noted, map[string]Debt{failure.loader: failure.debt()}, Brief).Owing[0]
 		if got := o.String() + " | " + ForgoCommand("t", o.Loader, o.Partition); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}

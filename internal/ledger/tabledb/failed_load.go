@@ -115,13 +115,14 @@ func ForgoCommand(table, loader string, partitions ...string) string {
 }
 
 // failedLoadOf sums up a site's debts, which are by their loaders' names.
-func failedLoadOf(site piece.Site, since int64, debts map[string]Debt) FailedLoad {
+func failedLoadOf(site piece.Site, since int64, debts map[string]Debt, brief func([]string) []string) FailedLoad {
 	s := FailedLoad{Site: site, Since: since}
-	for _, d := range debts {
-		s.Partitions = append(s.Partitions, d.partitions()...)
+	loaders := slices.Sorted(maps.Keys(debts))
+	for _, loader := range loaders {
+		s.Partitions = append(s.Partitions, debts[loader].partitions()...)
 	}
 	groupOf := groupingOf(s.Partitions, failedLoadPartitions)
-	for _, loader := range slices.Sorted(maps.Keys(debts)) {
+	for _, loader := range loaders {
 		for _, part := range debts[loader].Parts {
 			group := groupOf(part.Partition)
 			i := slices.IndexFunc(s.Owing, func(o Owing) bool { return o.Loader == loader && o.Partition == group })
@@ -133,7 +134,7 @@ func failedLoadOf(site piece.Site, since int64, debts map[string]Debt) FailedLoa
 			}
 		}
 	}
-	s.Partitions = Brief(s.Partitions)
+	s.Partitions = brief(s.Partitions)
 	return s
 }
 

@@ -85,7 +85,7 @@ func (w Waiver) apply(t *LogTxn, silent []piece.Owner) (inHead bool, err error) 
 	a.strike(func(loader string, part OwedPart) bool {
 		goes := w.covers(loader, part.Partition)
 		if goes {
-			newest = max(newest, a.written[loader], 1) // that of oweIfDropped may have no record yet
+			newest = max(newest, a.stored[loader].written(), 1) // that of oweIfDropped may have no record yet
 		}
 		return goes
 	})

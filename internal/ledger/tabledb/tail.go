@@ -137,7 +137,7 @@ func (in *Intake) Site() piece.Site { return in.Ledger.Self.Node().Site() }
 // A tailMirror is what a node keeps of a table's log, besides the mirror of its loads.
 type tailMirror struct {
 	latch core.Latch
-	debts *core.Mirror[Debt]
+	debts *core.Mirror[debtPage]
 
 	mu sync.Mutex
 	// index has so many published loads, which are those of a version, and then a tail.
@@ -147,6 +147,8 @@ type tailMirror struct {
 	// compared says that FindTwins has compared the loads up to a position with a version, and comparedAfter was the head's Failed then.
 	compared      moment
 	comparedAfter piece.Position
+	// These are for briefOwed.
+	owed, owedInBrief []string
 }
 
 func (in *Intake) mirrorOf(id string) *tailMirror {
