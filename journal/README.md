@@ -75,6 +75,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
 - [The kernel's CPU time](kernel-cpu.md): the sorter groups rare keys, as packed words; a quarter less CPU, and every target missed
+- [Checksums for DuckDB's spills](spill-checksums.md): summed in `pwrite` in place of software AES; a third to a fifth of the CPU
 - [The fixed costs of a task and a job](fixed-costs.md): a quarter less CPU in a small night, what asking costs a cold one, and why small jobs share no scan
 - [The shuffle inside a site](shuffle.md): maps write sorted, indexed files; combines read ranges and merge in Go; the cut is gone
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger

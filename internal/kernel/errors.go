@@ -96,7 +96,7 @@ func classifyMessage(message string) Class {
 		return Disk
 	case kind == "Out of Memory":
 		return Memory
-	case kind == "Invalid Input" && strings.HasPrefix(rest, "Computed AES tag differs"): // see settings
+	case kind == "IO" && strings.Contains(strings.ToLower(rest), syscall.EBADMSG.Error()): // see duck/spills_linux.go
 		return Altered
 	case kind == "IO" && (strings.Contains(strings.ToLower(rest), syscall.ENOSPC.Error()) || strings.Contains(rest, "Could not write")):
 		return Disk

@@ -178,11 +178,7 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 const lockDown = "SET allowed_configs = ['disabled_optimizers', 'TimeZone']; SET enable_external_access = false; SET lock_configuration = true;"
 
 // settings begins every set-up script.
-//
-// DuckDB has no checksum for what it spills, except the tag that encryption adds. Nothing is meant to be kept secret by
-// that, so the built-in cipher will do, which DuckDB calls unsafe for its weak random numbers.
 func (w *worker) settings(spill string) string {
 	return fmt.Sprintf(`SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; SET enable_external_file_cache = false;
-		SET force_mbedtls_unsafe = 'true'; SET temp_file_encryption = true;
 		SET memory_limit = '%dB'; SET temp_directory = %s;`, duckMemory(w.memory), sqltext.Quote(spill))
 }

@@ -20,7 +20,7 @@ Every file that a task or a load writes is summed before its bytes reach the dis
 
 - A file of rows has a checksum of each block, for a run, a cursor's spool and whatever else is only read back (`lane.OpenWritten`), and one of the whole, which `Store.Adopt` demands.
 - DuckDB writes parts and splits into named pipes, from which braid sums and stores them (`kernel/receive.go`). A split is stored only under that hash.
-- DuckDB's own spills are encrypted, for the sake of the tag that AES-GCM adds.
+- DuckDB's own spills are encrypted, for the sake of the tag that AES-GCM adds. That has since been [replaced by plain checksums](../spill-checksums.md).
 - A program's input, and a node's copies of attached and shared files, are read again after use and compared.
 
 A task that meets a changed file is done again. A load fails, and says so.

@@ -1,7 +1,7 @@
 package duck
 
 /*
-#cgo LDFLAGS: -Wl,--wrap=pread -Wl,--wrap=read
+#cgo LDFLAGS: -Wl,--wrap=pread -Wl,--wrap=read -Wl,--wrap=pwrite
 extern void braidNoteReads(void);
 */
 import "C"
