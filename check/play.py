@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import re
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +12,7 @@ import archive
 import asking
 import disks
 import errands
+import folds
 import heirs
 import intern
 import lake
@@ -49,6 +51,7 @@ CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*(?:driver|lead) p
 def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
     world = World(seed, folder / "world", extras)
     world.write()
+    braid = shutil.copy(braid, folder) if "folds" in extras else braid  # Its clock will be moved.
     with Lab(braid, world, folder) as lab, contextlib.ExitStack() as watchers:
         restart_configured(lab)
         if "residency" in extras:
@@ -79,6 +82,7 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
                 lab.record("crash", lab.now(), log=str(log.relative_to(lab.root)), error=line)
         for path, attempts in traces(logs).items():
             lab.record("trace", lab.now(), path=path, attempts=sorted(attempts))
+        lab.record("folded", lab.now(), count=sum(text.count(folds.FOLDED) for text in logs.values()))
         lab.record("audit log", lab.now(), reads=audited_reads(logs))
 
 
@@ -168,8 +172,13 @@ class Run:
     def storm_of_shippers(self, faults, only):
         self.set_policy()
         self.only_with("shippers", shippers.prepare, self.renew_patience)
-        with self.under_load(shippers.CREW):
-            self.nemesis.rounds(faults, only, lambda: False)
+        hours = folds.HOURS if "folds" in self.world.extras else 0
+        with self.under_load(shippers.CREW + folds.CREW * bool(hours)):
+            for _ in range(hours):
+                self.nemesis.rounds(faults // hours, only, lambda: False)
+                folds.pass_an_hour(self.lab, self.nemesis)
+                folds.ambush(self.lab, self.nemesis)
+            self.nemesis.rounds(faults // (hours or 1), only, lambda: False)
 
     def strike_shippers(self):
         self.only_with("dark-loads", await_all_nodes)

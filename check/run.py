@@ -28,7 +28,7 @@ GROUPS = {
     "nothing": [],
 }
 EXTRAS = list(dict.fromkeys(extra for group in GROUPS.values() for extra in group))
-EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone"]
+EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone", "folds"]
 
 
 def extras(text):
@@ -39,6 +39,8 @@ def extras(text):
         raise argparse.ArgumentTypeError("of the features, a run with two sites has only writers")
     if chosen & {"dark-loads", "alone"} and "shippers" not in chosen:
         raise argparse.ArgumentTypeError("dark-loads and alone go with shippers")
+    if "folds" in chosen and "alone" not in chosen:
+        raise argparse.ArgumentTypeError("folds goes with alone, since it moves the clock")
     return chosen
 
 

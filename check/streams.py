@@ -128,6 +128,10 @@ def reached(history: History) -> Iterator[str]:
     yield from ("shipped lots dropped by their load's id" for _ in history.all("unship", exit=0))
     yield from ("shippers killed" for _ in history.all("ship", exit=None))
     yield from ("loads confirmed at a dark site" for spell in history.all("dark loads") for _ in range(spell["confirmed"]))
+    yield from ("folds" for entry in history.all("folded") for _ in range(entry["count"]))
+    yield from (f"faults as a {fault['merge']} began" for fault in history.all("fault", landed=True) if "merge" in fault)
+    yield from ("lots dropped an hour later" for _ in history.all("unship", exit=0, old=True))
+    yield from ("lots repeated an hour later" for _ in history.all("ship", exit=0, old=True))
     for read in history.all("read pings", exit=0):
         yield "reads of shipped lots"
         yield from ["jobs that read a copy by key"] * read["ask"]["copied"]

@@ -79,6 +79,7 @@ func (f *Folder) opening(ctx context.Context, table string, count int, merge fun
 	if err != nil {
 		return err
 	}
+	slog.Debug("merge published loads", "table", table, "into", len(ids))
 	for _, id := range ids {
 		go keep.Hold(ctx, f.mesh, f.mesh.Self().Site(), id)
 	}
