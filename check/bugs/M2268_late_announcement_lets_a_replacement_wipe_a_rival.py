@@ -3,6 +3,7 @@
 The replacement begins while the ledger has no quorum, so only its site hears of it. The command is then held, as a long search
 would hold it, and one node is down while another load is confirmed. That load's rows must stay. P3 is the control, with no outage.
 """
+import fcntl
 import os
 import signal
 import subprocess
@@ -21,10 +22,15 @@ with plain("b/1", "c/1", "a/1", "a/2", "a/3") as c:
 
     c.must("load", "scans", put("logs", "first"), site="a")
     c.stop("b/1", "c/1")
-    slow = subprocess.Popen([BRAID, "load", "scans", "--replace", put("rerun", "slow"), "--patience", "15m", "--profile", c.root / "a.yaml"], start_new_session=True)
+    # A lease stops the command as it opens its file, so it cannot send its commit before it is held.
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    leased = ((rerun := put("rerun", "slow")) / "slow.csv").open("r+")
+    fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    slow = subprocess.Popen([BRAID, "load", "scans", "--replace", rerun, "--patience", "15m", "--profile", c.root / "a.yaml"], start_new_session=True)
     try:
         eventually(is_announced, "the site's log had the announcement")
         os.killpg(slow.pid, signal.SIGSTOP)
+        leased.close()
         c.stop("a/1")
         c.start("b/1")
         c.start("c/1")

@@ -78,6 +78,8 @@ type flakyKV struct {
 	leaderless atomic.Bool
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
 	lose atomic.Pointer[func()]
+	// losesAsking lets that be the write that asks sites to pause, which is otherwise spared.
+	losesAsking atomic.Bool
 	// stale, if set, answers the next read, as a voter that is behind would.
 	last, stale atomic.Pointer[clientv3.TxnResponse]
 }
@@ -142,7 +144,7 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	} else if t.writes {
 		t.kv.logged.Add(1)
 	}
-	if t.writes && !t.asks && err == nil {
+	if t.writes && (!t.asks || t.kv.losesAsking.Load()) && err == nil {
 		if then := t.kv.lose.Swap(nil); then != nil {
 			(*then)()
 			return nil, errors.New("the answer was lost")

@@ -83,8 +83,12 @@ func (f fixture) scan(filter between) ([]piece.Split, error) {
 	return f.Lists().Scan(f.ctx, ok(f.Table(f.ctx, "t")).Loads, filter, noRetry)
 }
 
-func (f fixture) ledgerBytes() (bytes int) {
+func (f fixture) ledgerBytes() int {
 	f.trimLogs()
+	return f.bytesWithLogs()
+}
+
+func (f fixture) bytesWithLogs() (bytes int) {
 	for _, kv := range ok(f.kv.Get(f.ctx, "", clientv3.WithPrefix())).Kvs {
 		bytes += len(kv.Key) + len(kv.Value)
 	}
@@ -100,14 +104,19 @@ func TestTheLedgerDoesNotGrowWithSplitsOrFiles(t *testing.T) {
 		columns = append(columns, piece.Column{Name: name, Type: "VARCHAR"})
 		more = append(more, piece.Stats{Column: name, Min: fmt.Sprint("a", random.Uint64()), Max: fmt.Sprint("z", random.Uint64()), Sketch: sketch})
 	}
-	var costs []int
+	var costs, logged []int
 	for day, count := range []int{1, manyFiles, 3000} { // the first pays for the table's head
 		splits, before := daySplits(day, count), f.ledgerBytes()
 		for i := range splits {
 			splits[i].Stats = append(splits[i].Stats, more...)
 		}
 		f.loadSplits(columns, filesOf(day, count), splits)
+		untrimmed := f.bytesWithLogs()
 		costs = append(costs, f.ledgerBytes()-before)
+		logged = append(logged, untrimmed-f.bytesWithLogs())
+	}
+	if logged[2] > logged[1]+500 || logged[2] > 16<<10 {
+		t.Errorf("loads of 1, %d and 3,000 splits and files cost their site's log %v bytes", manyFiles, logged)
 	}
 	// The reference night has 35 such loads, and a budget of 5 MB.
 	if t.Logf("the loads cost %v bytes", costs); costs[2] > costs[1]+500 || costs[2] > 16<<10 {

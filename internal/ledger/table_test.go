@@ -29,6 +29,17 @@ func TestALoadIsAllOrNothing(t *testing.T) {
 	f.same([]any{f.rows("T"), f.life(begun.ID)}, []any{2, ledger.Kept})
 }
 
+func TestADropWhoseRequestForAPauseIsUnansweredHappensOnceAndLetsLoadsGoOn(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"})
+	f.kv.losesAsking.Store(true)
+	var state tabledb.GrantState
+	f.loseNextAnswer(func() { state = f.table().Grants.Of("a").State })
+	f.same(ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=1"}, 0)).Rows, 1)
+	f.load("t", "a", file{"z", "day=1"})
+	f.same([]any{state != tabledb.GrantOpen, f.rows("t")}, []any{true, 2})
+}
+
 func TestOverlappingLoadsAddNothingTwice(t *testing.T) {
 	f := setUp(t)
 	var loaders sync.WaitGroup

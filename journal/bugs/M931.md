@@ -1,13 +1,13 @@
 # M931: A simulated job ends after the limit of four minutes
 
 Kind: broken promise
-Status: a limit
+Status: no bug
 
 ## How it showed, and its cause
 
 The simulator's chaos found it in seed 2063000900, one of 102,127 fresh ones. A retried job finished, but later than the simulator allows.
 
-## Why it is a limit
+## Why it is no bug
 
 The seed was later played at c6dd5852, where it still fails, and its trace was read. The job's last stage goes through one reducer, at site a, whose two links carry 324 and 360 kB/s.
 The reduce had ended by 138 s. The output's one part then crossed the faster link to its second site, in one send from 144 s to 302 s, which is about 56 MB. No task was lost or repeated in that stage.
@@ -21,5 +21,5 @@ A part's second copy is one file on one link. A relay cannot help, since the sit
 
 ## The test
 
-`check/bugs/testdata/internal/sim/bug_M931_test.go` plays that seed, and is expected to fail. For a while the seed ended in time, and this was marked as no bug.
-Since c37c8256 changed the order of tasks, it shows the same story again: one send of 56 MB from 135 s to 292 s, and the right answer at 297 s. The seed and the four minutes are unchanged.
+`check/bugs/testdata/internal/sim/bug_M931_test.go` plays that seed. Its end has fallen on either side of the four minutes as the deciders changed: in time for a while, and at 297 s since c37c8256.
+It was then marked as a limit, and expected to fail. That excused any violation, and would have failed CI whenever the seed got quicker. It now excuses only a job that finishes between four and seven minutes.

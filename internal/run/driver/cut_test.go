@@ -162,7 +162,9 @@ func TestASiteThatNeverStopsReplacingStartsAJobAgainOnlyOnce(t *testing.T) {
 	j = sure(n.Ledger.Pin(ctx, j.Attempt, j.Epoch, []tabledb.Table{sure(n.Ledger.Table(ctx, "t")), sure(n.Ledger.Table(ctx, "u"))}))
 	n.bring("p=1", 1000, tabledb.Intent{Replace: []string{"p=1"}, DropUnmatched: true})
 	n.bring("p=1", 5000, plain)
-	n.drive(j)
+	if asked := n.drive(j).inquiry.sites; len(asked) != 1 || asked[0] != "a" {
+		t.Errorf("the second attempt asks %v", asked)
+	}
 	if j, rows := n.finalInput(j); rows != "111 and 2" || j.Try() != 2 {
 		t.Errorf("attempt %d reads %s rows", j.Try(), rows)
 	}

@@ -45,9 +45,12 @@ type cluster struct {
 	disks  *ledgertest.Disks
 }
 
-func newCluster(t *testing.T) cluster {
+func newCluster(t *testing.T) cluster { return newClusterWithin(t, 2*time.Minute) }
+
+// newClusterWithin has a limit that only ends a test which hangs.
+func newClusterWithin(t *testing.T, limit time.Duration) cluster {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	t.Cleanup(cancel)
 	c, authority, disks := cluster{t: t, ctx: ctx, member: ledgertest.Client(t)}, ok(pki.NewAuthority()), new(ledgertest.Disks)
 	c.a, c.b = ledgertest.Open(c.member, ok(authority.Issue("a/0")), disks.At("a"), 2), ledgertest.Open(c.member, ok(authority.Issue("b/0")), disks.At("b"), 2)
@@ -122,8 +125,12 @@ func (c cluster) published() (rows int64) {
 // await returns once the table passes a test, and looks again at each of its versions.
 func (c cluster) await(done func(tabledb.Table) bool) {
 	for table := c.table(); !done(table); table = c.table() {
-		c.a.Store.Watch(c.ctx, tabledb.VersionPrefix, table.ReadAt, func(*clientv3.Event) bool { return true })
+		c.awaitVersionAfter(table)
 	}
+}
+
+func (c cluster) awaitVersionAfter(table tabledb.Table) {
+	c.a.Store.Watch(c.ctx, tabledb.VersionPrefix, table.ReadAt, func(*clientv3.Event) bool { return true })
 }
 
 func (c cluster) same(got, want any) {
@@ -169,7 +176,7 @@ func TestABusySiteSavesUpAllButNews(t *testing.T) {
 
 func TestAFullBatchIsPublishedAsOneLoadAndOnlyOnceByTwoLeads(t *testing.T) {
 	tier.Slow(t)
-	c := newCluster(t)
+	c := newClusterWithin(t, 20*time.Minute) // under the race detector its loads need most of a minute of one core
 	c.inPieces()
 	for i := range 515 {
 		c.load(c.b, fmt.Sprint(i), "day=1")
