@@ -24,6 +24,7 @@ import nights
 import pair
 import residents
 import restarts
+import rollbacks
 import shippers
 import steward
 import tickets
@@ -48,11 +49,11 @@ REQUESTS = {
 CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*(?:driver|lead) panicked).*", re.MULTILINE)
 
 
-def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
+def play(braid, seed, folder, faults, only, long_cut, must_heal, extras, earlier):
     world = World(seed, folder / "world", extras)
     world.write()
-    braid = shutil.copy(braid, folder) if "folds" in extras else braid  # Its clock will be moved.
-    with Lab(braid, world, folder) as lab, contextlib.ExitStack() as watchers:
+    own = shutil.copy(earlier or braid, folder / "braid") if earlier or "folds" in extras else braid  # It will be replaced.
+    with Lab(own, world, folder) as lab, contextlib.ExitStack() as watchers:
         restart_configured(lab)
         if "residency" in extras:
             watchers.enter_context(residents.searching(lab))
@@ -64,8 +65,11 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras):
                 run.storm_of_two(faults, only)
                 steps = [run.solos, run.cut_power, run.heal, run.lose_one_of_two]
             elif "alone" in extras:
+                if earlier:
+                    run.set_policy()
+                    run.only_with("shippers", rollbacks.upgrade, run.nemesis, run.renew_patience, braid)
                 run.storm_of_shippers(faults, only)
-                steps = [run.strike_shippers, run.heal, run.drop_shipped]
+                steps = [run.strike_shippers, run.heal, run.restore if "restore" in extras else run.drop_shipped]
             else:
                 run.storm(faults, only, long_cut)
                 steps = [run.solos, run.cut_power, run.ask_first, run.read_slices, run.delete_alone]
@@ -184,6 +188,10 @@ class Run:
         self.only_with("dark-loads", await_all_nodes)
         self.only_with("dark-loads", shippers.load_in_the_dark, self.nemesis)
         self.only_with("shippers", shippers.cut_power, self.nemesis, self.renew_patience)
+
+    def restore(self):
+        """Nothing is dropped afterwards, since a restored cluster deletes no files for a day."""
+        self.only_with("restore", rollbacks.restore, self.nemesis, self.renew_patience)
 
     def drop_shipped(self):
         self.only_with("shippers", shippers.drop)

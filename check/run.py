@@ -28,7 +28,7 @@ GROUPS = {
     "nothing": [],
 }
 EXTRAS = list(dict.fromkeys(extra for group in GROUPS.values() for extra in group))
-EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone", "folds"]
+EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone", "folds", "restore"]
 
 
 def extras(text):
@@ -39,8 +39,8 @@ def extras(text):
         raise argparse.ArgumentTypeError("of the features, a run with two sites has only writers")
     if chosen & {"dark-loads", "alone"} and "shippers" not in chosen:
         raise argparse.ArgumentTypeError("dark-loads and alone go with shippers")
-    if "folds" in chosen and "alone" not in chosen:
-        raise argparse.ArgumentTypeError("folds goes with alone, since it moves the clock")
+    if chosen & {"folds", "restore"} and "alone" not in chosen:
+        raise argparse.ArgumentTypeError("folds and restore go with alone, since they move the clock and forget other clients' work")
     return chosen
 
 
@@ -75,6 +75,7 @@ def one_seed(seed, options):
             options.long_cut,
             options.heal,
             options.extras,
+            options.upgrade_from,
         )
         history = History.read(folder)
         counts, problems = tally(history), judge(history, Oracle(folder))
@@ -117,9 +118,12 @@ def main():
     parser.add_argument("--heal", action="store_true", help="the site that is wiped has input, and always comes back")
     more = f"further requests and faults, with commas between: {', '.join([*GROUPS, *EXTRAS])}"
     parser.add_argument("--with", dest="extras", type=extras, default="features", help=more)
+    parser.add_argument("--upgrade-from", type=Path, help="with alone: an earlier release's binary, on which the run begins")
     parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
     parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
     options = parser.parse_args()
+    if options.upgrade_from and "alone" not in options.extras:
+        parser.error("--upgrade-from goes with alone")
     options.out, options.last_start = options.out.resolve(), time.time() + 60 * options.minutes
     options.out.mkdir(parents=True)
     shutil.copy(options.braid, options.out / "braid")

@@ -43,7 +43,7 @@ class Lot:
 def lots(history: History) -> dict[int, Lot]:
     found = {}
     for plan in history.all("lot"):
-        came = earliest(history.all("ship", lot=plan["lot"], exit=0), "ended")
+        came = earliest([call for call in history.all("ship", lot=plan["lot"], exit=0) if not may_be_forgotten(history, call)], "ended")
         found[plan["lot"]] = Lot(plan["lot"], plan["site"], plan["day"], plan["kind"], plan["began"], came)
     for lot in found.values():
         drops = history.all("unship", lot=lot.number)
@@ -51,6 +51,11 @@ def lots(history: History) -> dict[int, Lot]:
         ends += [(other.may_come, other.came) for other in found.values() if replaces(other, lot)]
         lot.may_go, lot.went = (min((end[edge] for end in ends), default=math.inf) for edge in (0, 1))
     return found
+
+
+def may_be_forgotten(history: History, call: dict) -> bool:
+    """Whether it was confirmed between a backup and its restore."""
+    return any(span["began"] < call["ended"] and call["began"] < span["ended"] for span in history.all("restored"))
 
 
 def replaces(new: Lot, old: Lot) -> bool:
@@ -128,6 +133,8 @@ def reached(history: History) -> Iterator[str]:
     yield from ("shipped lots dropped by their load's id" for _ in history.all("unship", exit=0))
     yield from ("shippers killed" for _ in history.all("ship", exit=None))
     yield from ("loads confirmed at a dark site" for spell in history.all("dark loads") for _ in range(spell["confirmed"]))
+    yield from ("restores" for _ in history.all("restored", exit=0))
+    yield from ("lots that an earlier release confirmed" for entry in history.all("upgraded") for _ in range(entry["confirmed"]))
     yield from ("folds" for entry in history.all("folded") for _ in range(entry["count"]))
     yield from (f"faults as a {fault['merge']} began" for fault in history.all("fault", landed=True) if "merge" in fault)
     yield from ("lots dropped an hour later" for _ in history.all("unship", exit=0, old=True))

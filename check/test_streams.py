@@ -86,6 +86,18 @@ class Streams(Record):
         self.read(1)
         self.expect(ONCE)
 
+    def test_a_restore_may_forget_only_what_came_after_its_backup(self):
+        self.ship(1)
+        backup = len(self.entries)
+        self.ship(2)
+        self.add("restored", exit=0)
+        self.entries[-1]["began"] = backup
+        self.read(1)
+        self.expect()
+        self.add("ship", lot=2, exit=0)
+        self.read(1)
+        self.expect(ONCE)
+
     def test_refused_lot(self):
         self.ship(1, exit=3)
         self.expect(SUCCEED)
