@@ -38,7 +38,7 @@ type Conversion struct {
 	Dir      string          // an empty folder for the splits
 	// SplitBytes, if set, is the size at which a split is cut, in place of half a million rows.
 	SplitBytes int64
-	// Ranges, if set, say that the sources are splits, and give the rows of each to take. A zero one takes all.
+	// Ranges, if set, say that the sources are splits, and give the rows to take, which are counted through all of them in turn.
 	Ranges []piece.RowRange
 	// InTurn keeps it from the slot that is set aside for short tasks, however long it must then wait.
 	InTurn bool
@@ -150,7 +150,7 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 	var scans []*duck.Source
 	for _, b := range all {
 		if v.Ranges != nil {
-			queries = append(queries, v.readSplits(b.paths, kept)...)
+			queries = append(queries, v.readSplits(b.paths, kept))
 			continue
 		} else if b.format == fileformat.Parquet {
 			queries = append(queries, v.readParquetFiles(b.paths, kept)...)
@@ -193,22 +193,10 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 	return splits, tap, err
 }
 
-// readSplits reads them as a job does, and with as few scans as their ranges allow.
-func (v converter) readSplits(paths []string, kept []piece.Column) (queries []string) {
-	var whole []string
-	for i, path := range paths {
-		rows := v.Ranges[slices.IndexFunc(v.Sources, func(s Source) bool { return s.Path == path })]
-		if rows.Len() == 0 {
-			whole = append(whole, path)
-		}
-		if len(whole) > 0 && (rows.Len() > 0 || i+1 == len(paths)) {
-			queries, whole = append(queries, readParquet(literally(whole), kept)), nil
-		}
-		if rows.Len() > 0 {
-			queries = append(queries, fmt.Sprintf("FROM (%s LIMIT %d OFFSET %d)", readParquet(literally([]string{path}), kept), rows.Len(), rows.From))
-		}
-	}
-	return queries
+// readSplits reads them as a job does. It is one scan, since DuckDB may run the branches of a UNION ALL in any order,
+// and a merged load is known only by its rows' places.
+func (v converter) readSplits(paths []string, kept []piece.Column) string {
+	return readParquet(literally(paths), kept) + " QUALIFY " + piece.AmongRows("row_number() OVER () - 1", v.Ranges)
 }
 
 // copyToSplits writes a query's rows again if the tap finds NaNs that dictionaries would have merged.

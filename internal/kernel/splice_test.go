@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 )
 
 // awkwardRows has types that a split stores as others, and values that a careless copy would change.
@@ -41,7 +42,7 @@ func TestSplicedSplitsKeepTheirValuesAndTheirOrder(t *testing.T) {
 
 	splits, err := r.pool.Convert(t.Context(), Conversion{
 		Sources: append(sources[:3:3], r.source("again.parquet", fmt.Sprintf(asStored, 60, 70000)), sources[3]), Columns: columns, Dir: r.folder(),
-		Ranges: []piece.RowRange{{}, {}, {From: 0, Before: 2}, {From: 69930, Before: 69940}, {}},
+		Ranges: []piece.RowRange{{From: 0, Before: 62}, {From: 70000 + 69930, Before: 70000 + 69950}},
 	})
 	check(t, err)
 	equal(t, len(splits), 1)
@@ -51,4 +52,31 @@ func TestSplicedSplitsKeepTheirValuesAndTheirOrder(t *testing.T) {
 	masks := piece.Masks{{Rows: []piece.RowRange{{From: 3, Before: 5}, {From: 58, Before: 64}}}}
 	equal(t, r.scanned(columns, Task{Inputs: merged, Masks: masks}), append(want[3:5:5], want[58:64]...))
 	equal(t, r.scanned(columns[:2], Task{Inputs: merged, Masks: masks, Hidden: []string{"huge"}})[1], []string{"{'i': 4, 'huge': NULL}"})
+}
+
+// A load that has been merged is known only by its rows' places.
+func TestSplicedRowsLieInTheOrderOfTheirRanges(t *testing.T) {
+	r := newRig(t, Config{})
+	const rows = 128_000
+	for _, ranges := range [][]piece.RowRange{
+		{{From: 0, Before: 14_000}, {From: 15_000, Before: rows}},
+		{{From: 0, Before: 100_000}, {From: 101_000, Before: rows}},
+		{{From: 0, Before: 1}, {From: 2, Before: 3}, {From: 4, Before: rows}},
+		{{From: 0, Before: rows}, {From: 5, Before: 9}, {From: 0, Before: rows}},
+	} {
+		conversion, want := Conversion{Columns: []piece.Column{{Name: "i", Type: "BIGINT"}, {Name: piece.RowNumberColumn, Type: "BIGINT"}}, Dir: r.folder()}, int64(0)
+		for n, taken := range ranges {
+			first := int64(n) * rows
+			conversion.Sources = append(conversion.Sources, r.source(fmt.Sprint(n, ".parquet"), fmt.Sprintf("SELECT range AS i, 7::BIGINT AS file_row_number FROM range(%d, %d)", first, first+rows)))
+			conversion.Ranges, want = append(conversion.Ranges, taken.Shifted(first)), want+taken.Len()
+		}
+		splits, err := r.pool.Convert(t.Context(), conversion)
+		check(t, err)
+		var paths []string
+		for _, split := range splits {
+			paths = append(paths, split.Path)
+		}
+		got := r.rows("SELECT count(*), count(*) FILTER (i < before) FROM (SELECT i, lag(i) OVER () AS before FROM read_parquet(%s))", sqltext.List(paths))
+		equal(t, got, [][]string{{fmt.Sprint(want), "0"}})
+	}
 }

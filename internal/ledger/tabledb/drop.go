@@ -199,6 +199,9 @@ var errGained = fmt.Errorf("%w, by gaining rows", core.ErrChanged)
 // lastVersionAlike is the table's latest version if the selection has gained nothing since an earlier one, and otherwise
 // that earlier one. Most versions come of other things, such as a load that has only begun, and must not disturb a drop.
 func (t *Txn) lastVersionAlike(h History, s Selection, version int64) (int64, error) {
+	if s.Load != "" { // an id never comes to mean other rows, though a dark site may publish its load after the drop was sent
+		return h.Version, nil
+	}
 	for _, load := range h.Latest().Loads {
 		if slices.ContainsFunc(load.Partitions, func(p Partition) bool { return load.entered() > version && s.takes(load, p) }) {
 			return version, nil

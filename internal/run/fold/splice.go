@@ -100,15 +100,12 @@ func (s splice) rewrite(ctx context.Context, rows []tabledb.Stretch) (splits []p
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	conversion, files := kernel.Conversion{Columns: s.columns, Dir: dir, InTurn: true}, map[string]piece.File{}
+	conversion, files := kernel.Conversion{Columns: s.columns, Dir: dir, Ranges: rangesOf(rows), InTurn: true}, map[string]piece.File{}
 	var fetching errgroup.Group
 	fetching.SetLimit(fetchesAtOnce)
 	for i, r := range rows {
-		path, taken := filepath.Join(dir, fmt.Sprint(i, ".parquet")), r.RowRange
-		if r.IsWhole() {
-			taken = piece.RowRange{}
-		}
-		conversion.Sources, conversion.Ranges, files[path] = append(conversion.Sources, kernel.Source{Path: path}), append(conversion.Ranges, taken), r.File
+		path := filepath.Join(dir, fmt.Sprint(i, ".parquet"))
+		conversion.Sources, files[path] = append(conversion.Sources, kernel.Source{Path: path}), r.File
 		fetching.Go(func() error { return s.fetch(ctx, r.Split, path) })
 	}
 	if err := fetching.Wait(); err != nil {
@@ -122,6 +119,20 @@ func (s splice) rewrite(ctx context.Context, rows []tabledb.Stretch) (splits []p
 		return nil, err
 	}
 	return tabledb.InParallel(ctx, converted, s.deal)
+}
+
+// rangesOf counts rows through the stretches' splits in turn, and joins the ranges that touch.
+func rangesOf(rows []tabledb.Stretch) (ranges []piece.RowRange) {
+	var passed int64
+	for _, r := range rows {
+		if n, taken := len(ranges), r.Shifted(passed); n > 0 && ranges[n-1].Before == taken.From {
+			ranges[n-1].Before = taken.Before
+		} else {
+			ranges = append(ranges, taken)
+		}
+		passed += r.Rows
+	}
+	return ranges
 }
 
 // fetch leaves the check of the copy's hash to its reader.

@@ -488,3 +488,11 @@ func TestACommandOwesOnlyTheFilesThatNoBatchHasAndReadsNoOtherBatch(t *testing.T
 	reads := c.disks.Reads()
 	c.same([]any{failWith("new"), c.disks.Reads()}, []any{"[day=2027-01-04]", reads})
 }
+
+func TestADropByIDTakesALoadThatWasPublishedAfterItsVersion(t *testing.T) {
+	c := newCluster(t)
+	c.answering(c.a, c.b)
+	late := c.load(c.b, "confirmed in the dark", "day=1")
+	c.same(ok(c.a.DropAsOf(c.ctx, "t", tabledb.Selection{Load: late.ID}, c.table().Version)).Rows, 1)
+	c.same(c.published(), 2)
+}
