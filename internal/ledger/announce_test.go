@@ -302,7 +302,7 @@ func TestAnAnnouncementHoldsNoDrainAndDoesNotOutliveASitesRemoval(t *testing.T) 
 
 	late := f.command(2).notice
 	late.Found = []tabledb.Finding{{Listed: []tabledb.FoundFile{{Path: 1}}}}
-	f.is(errOf(f.Announce(f.ctx, late)), core.ErrInvalid) // no lead there would ever give it up
+	f.is(errOf(f.Announce(f.ctx, late)), core.ErrInvalid)                               // no lead there would ever give it up
 	isKilled := func(l tabledb.Load) bool { return l.ID == killed.notice.Announcement } // it goes with the site's log
 	f.same([]int{len(ok(f.OpenLoads(f.ctx))), len(slices.DeleteFunc(f.loading(), isKilled))}, []int{0, 0})
 }
