@@ -1,6 +1,7 @@
 """Upgrades a cluster, and restores its ledger, under the shippers' loads. streams.py judges the rows."""
 
 import shutil
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -12,16 +13,16 @@ from clients import Client
 from shippers import LATE_SHIPPERS, nights_ended, plan_lot, read
 from streams import LATE, TABLE
 
-OUTAGE_S = 12
+OUTAGE_S = 12  # The lab starts a node again only at a time that is fixed beforehand.
 
 
 def try_lots(client: Any, event: Callable[[], None]) -> list[dict]:
     """Each lot gets one try while something happens. Returns those calls."""
-    lab, calls, over = client.lab, [], []
+    lab, calls, over = client.lab, [], threading.Event()
 
     def shipper(number: int) -> None:
         draw = Client(lab, client.shift, f"{client.name} {number} {lab.now()}").draw
-        while not over:
+        while not over.is_set():
             lot, args = plan_lot(client, site := draw.choice(client.world.homes()), 0, LATE)
             calls.append(lab.call(site, *args, what="ship", lot=lot, kill_after=draw.choice([30, 30, 30, draw.uniform(0.1, 0.7)])))
             time.sleep(draw.uniform(0, 1))
@@ -31,7 +32,7 @@ def try_lots(client: Any, event: Callable[[], None]) -> list[dict]:
         try:
             event()
         finally:
-            over.append(True)
+            over.set()
     for each in shippers:
         each.result()
     return calls
@@ -54,18 +55,13 @@ def upgrade(client: Any, nemesis: Any, renew_patience: Callable[[], None], binar
         nemesis.rounds(4, "", lambda: False)
         nemesis.inject(nemesis.make("cut site", OUTAGE_S, client.draw.choice(client.world.homes())))
         time.sleep(client.draw.uniform(3, 8))
-        nemesis.inject(nemesis.make("kill all", None))
+        nemesis.inject(nemesis.make("kill all", OUTAGE_S))
 
+    draft = Path(shutil.copy(binary, f"{lab.braid}.new"))
     calls = try_lots(client, end_in_the_dark)
-    Path(shutil.copy(binary, f"{lab.braid}.new")).replace(lab.braid)
-    start_all(lab)
+    draft.replace(lab.braid)
     lab.record("upgraded", lab.now(), confirmed=sum(call["exit"] == 0 for call in calls))
     read_while_repeating(client, calls, renew_patience, forgo=False)
-
-
-def start_all(lab: Any) -> None:
-    for site in lab.world.sites:
-        lab.command("event", f"kill: {site}, for: 0.1s")
 
 
 def read_while_repeating(client: Any, calls: list[dict], renew_patience: Callable[[], None], forgo: bool) -> None:
@@ -93,14 +89,13 @@ def restore(client: Any, nemesis: Any, renew_patience: Callable[[], None]) -> No
         if "folds" in client.world.extras:
             folds.pass_an_hour(lab, nemesis)
             time.sleep(folds.AMBUSH_S)
-        nemesis.inject(nemesis.make("kill all", None))
+        nemesis.inject(nemesis.make("kill all", OUTAGE_S))
         for node in client.world.nodes():
             shutil.rmtree(lab.data(node) / "ledger", ignore_errors=True)
         node = draw.choice(client.world.nodes())
         done = lab.run(node.split("/")[0], ["restore", backup, "--config", lab.data(node).parent / "node.yaml"], 60)
         lab.record("restored", began, **done)
-        nemesis.inject(nemesis.make("cut site", OUTAGE_S, draw.choice(client.world.homes())))
-        start_all(lab)
-        time.sleep(OUTAGE_S + draw.uniform(0, 10))
+        nemesis.inject(nemesis.make("cut site", 2 * OUTAGE_S, draw.choice(client.world.homes())))
+        time.sleep(2 * OUTAGE_S + draw.uniform(0, 10))
 
     read_while_repeating(client, try_lots(client, go_back), renew_patience, forgo=True)
