@@ -4,7 +4,7 @@ from pathlib import Path
 from trial import BRAID, await_voters, eventually, free_address, keep_logs
 
 # A job that gives one of these reasons waits until a user acts. Others, such as a site that has yet to answer, pass by themselves.
-LACKS_INPUT = re.compile("has not loaded|has loaded only|has not sealed|gave up a load|may have lost its newest|has lost rows|piece by piece, and may|has delivered table|has no watermark|remove the one that is not")
+LACKS_INPUT = re.compile("has not loaded|has loaded only|has not sealed|gave up a load|may have lost its newest|that another site has loaded too|has lost rows|piece by piece, and may|has delivered table|has no watermark|remove the one that is not")
 
 
 class Plain:

@@ -1,7 +1,7 @@
 # M2205: a job that has gone back to waiting never asks its sites again, and finishes without a load that failed at a cut-off site
 
 Kind: wrong answer
-Status: open, a race
+Status: fixed
 
 ## Who found it
 
@@ -50,4 +50,10 @@ After a restart, a job also waits for a site that had answered and has gone dark
 ## It came back with the sites' logs
 
 At 9978eb9e the reproduction showed the bug once, after passing in earlier runs. A job that has waited for one site asks the others again, but waits for that second answer only while a site is in reach (`askOnceMore` in `driver/inquiry.go`).
-If c already counts as dark then, the job goes on without it. That is from reading. The likely fix is to give each site its first concern again, and not `loader`, so that a site with a share is waited for as it was at the gate. It has not been tried.
+If c already counts as dark then, the job goes on without it.
+
+Each site now gets its first concern again, so the job waits for the second answer of a site with a share even while that is dark. A driver that takes a waiting job over also asks the sites that have no grant and are expected to load.
+A job with `--allow-partial` no longer asks twice, since no failed load holds it. `TestAJobThatHasWaitedForOneSiteNeedsASecondAnswerOfAnotherThatHasGoneDark` holds the inquiry at that step, which the script reaches only by luck.
+
+The price: a job that has waited over a second for one site now also waits for another that went dark meanwhile, even if all that site's pieces had arrived.
+The sites are asked twice and no more, so that jobs still finish while sites go dark in turn. A load that fails after a site's second answer does not hold the job.

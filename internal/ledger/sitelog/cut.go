@@ -33,8 +33,9 @@ type Cut struct {
 	Loads int `cbor:"8,keyasint,omitempty"`
 	// Awaited were open when the job first asked. It waits for no later ones, so loads that never stop cannot hold it.
 	Awaited []AwaitedLoad `cbor:"5,keyasint,omitempty"`
-	// Owed says that it has waited for a debt.
-	Owed bool `cbor:"6,keyasint,omitempty"`
+	// Owed says that it has waited for a debt, and Doubled that one of those stood for rows which the table may have had twice.
+	Owed    bool `cbor:"6,keyasint,omitempty"`
+	Doubled bool `cbor:"9,keyasint,omitempty"`
 	// Without has what a job that may be partial has not waited for.
 	Without []tabledb.Shortfall `cbor:"7,keyasint,omitempty"`
 

@@ -248,18 +248,22 @@ func (t *LogTxn) payByCommit(open Load, sources []Source, isLast bool) error {
 // OweUnknown records a debt that only `braid forgo` ends, with words that stand for its files. The empty name stands for all partitions.
 func (t *LogTxn) OweUnknown(table string, partitions []string, why string) error {
 	t.errand.table = table
+	return t.oweUnknown(partitions, why, false)
+}
+
+func (t *LogTxn) oweUnknown(partitions []string, why string, doubles bool) error {
 	a, err := t.readAccount()
 	if err != nil {
 		return err
 	}
-	err = a.addUnknown(partitions, why)
+	err = a.addUnknown(partitions, why, doubles)
 	a.save()
 	return err
 }
 
-func (a *account) addUnknown(partitions []string, why string) error {
+func (a *account) addUnknown(partitions []string, why string, doubles bool) error {
 	return a.add("", unknownIn(partitions).each(func(part OwedPart) OwedPart {
-		part.Why = why
+		part.Why, part.Doubles = why, doubles
 		return part
 	}))
 }

@@ -55,12 +55,13 @@ func (a *account) oweIfDropped() error {
 		return nil
 	}
 	a.endsReliance = true
-	return a.addUnknown(owed, "this site passed over files as loaded while it was cut off, and rows of that partition were dropped meanwhile; load again those that should be there")
+	return a.addUnknown(owed, "this site passed over files as loaded while it was cut off, and rows of that partition were dropped meanwhile; load again those that should be there", false)
 }
 
 // FindTwins compares the loads in the site's log with what other sites had published before them. Two sites may each confirm a file
 // before they hear of the other. It reports whether the log has a debt that the tail lacks. It must come before a load is trimmed, and before a job reads it.
-func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History) (found bool, _ error) {
+// A job names the sites that it leaves out, whose lists of files may be out of reach.
+func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History, leftOut ...piece.Site) (found bool, _ error) {
 	m, isExcused := in.mirrorOf(h.Id), func(l Load) bool { return l.Appends || slices.Contains(tail.Twinned, l.Positions.Last) }
 	m.mu.Lock()
 	done, failed := m.compared, m.comparedAfter
@@ -68,10 +69,10 @@ func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History) (found bo
 		return true, nil
 	}
 	fresh := tail.After(done.position)
-	twins, err := in.twinsOf(ctx, h, Except(fresh, isExcused), 0)
+	twins, err := in.twinsOf(ctx, h, Except(fresh, isExcused), 0, leftOut)
 	if err == nil && h.Version > done.version {
 		var more []twin
-		more, err = in.twinsOf(ctx, h, Except(tail.Loads[:len(tail.Loads)-len(fresh)], isExcused), done.version)
+		more, err = in.twinsOf(ctx, h, Except(tail.Loads[:len(tail.Loads)-len(fresh)], isExcused), done.version, leftOut)
 		twins = append(twins, more...)
 	}
 	if err != nil {
@@ -79,6 +80,8 @@ func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History) (found bo
 	} else if len(twins) > 0 {
 		err = in.Change(ctx, h.Id, func(t *LogTxn) error { return t.oweTwins(twins) })
 		return err == nil, err
+	} else if len(leftOut) > 0 {
+		return false, nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -106,11 +109,12 @@ func (t *LogTxn) oweTwins(twins []twin) error {
 	}
 	head.Twinned = slices.Compact(slices.Sorted(slices.Values(head.Twinned)))
 	t.PutHead(t.log.Name, head)
-	return t.OweUnknown(t.log.Name, partitions, twins[0].why)
+	t.errand.table = t.log.Name
+	return t.oweUnknown(partitions, twins[0].why, true)
 }
 
 // twinsOf finds the files of some loads that have the bytes of another site's earlier one. They have been compared with a version already.
-func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared int64) (twins []twin, _ error) {
+func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared int64, leftOut []piece.Site) (twins []twin, _ error) {
 	now, seen := h.Latest(), h.Version
 	for _, load := range loads {
 		if seen = min(seen, load.Judged); load.Unchecked {
@@ -118,7 +122,9 @@ func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared
 		}
 	}
 	seen = max(seen, compared)
-	others := Except(recentLoads(now, seen), func(l Load) bool { return l.Origin() == in.Site() || l.Since <= seen })
+	others := Except(recentLoads(now, seen), func(l Load) bool {
+		return l.Origin() == in.Site() || l.Since <= seen || slices.Contains(leftOut, l.Site)
+	})
 	if len(others) == 0 {
 		return nil, nil
 	}

@@ -83,6 +83,8 @@ type OwedPart struct {
 	Failed int64 `cbor:"14,keyasint,omitempty"`
 	// Why tells the user of an unknown debt that no command has left.
 	Why string `cbor:"15,keyasint,omitempty"`
+	// Doubles says that such a debt stands for rows which the table may have twice, and not for rows that it lacks.
+	Doubles bool `cbor:"16,keyasint,omitempty"`
 
 	// page is the number of the debtPage that it was read from, or 0 if it is new.
 	page int
@@ -375,7 +377,8 @@ func (p OwedPart) notIn(other OwedPart) OwedPart {
 	if other.Unlisted > 0 && p.Versions == other.Versions {
 		p.Unlisted = 0
 	}
-	p.Unknown = p.Unknown && !other.Unknown
+	holdsAsLong := other.Unknown && (p.Why == "" || other.Why != "") && (!p.Doubles || other.Doubles)
+	p.Unknown = p.Unknown && !holdsAsLong
 	return p
 }
 

@@ -60,8 +60,14 @@ type Owing struct {
 	// Example is one of them. Folder holds them all, and is set if there is no example.
 	Example string `cbor:"5,keyasint,omitempty"`
 	Folder  string `cbor:"6,keyasint,omitempty"`
-	// Why is that of an OwedPart.
-	Why string `cbor:"7,keyasint,omitempty"`
+	// Why and Doubles are those of an OwedPart.
+	Why     string `cbor:"7,keyasint,omitempty"`
+	Doubles bool   `cbor:"8,keyasint,omitempty"`
+}
+
+// AnyDoubles reports whether one of them stands for rows that the table may have twice.
+func AnyDoubles(owing []Owing) bool {
+	return slices.ContainsFunc(owing, func(o Owing) bool { return o.Doubles })
 }
 
 // String gives a clause, such as "loader dock1 owes 2 files of day=2027-01-04, such as /in/day=2027-01-04/a.csv".
@@ -140,7 +146,9 @@ func failedLoadOf(site piece.Site, since int64, debts map[string]Debt, brief fun
 
 func (o *Owing) add(part OwedPart) {
 	o.Files, o.Paths = o.Files+len(part.Files)+part.Unlisted, o.Paths+len(part.Unsearched)
-	o.Why = cmp.Or(o.Why, part.Why)
+	if o.Why = cmp.Or(o.Why, part.Why); part.Doubles && !o.Doubles {
+		o.Why, o.Doubles = part.Why, true
+	}
 	for _, u := range part.Unsearched {
 		o.Example = cmp.Or(o.Example, u.Name)
 	}
@@ -262,9 +270,10 @@ func Brief(partitions []string) []string {
 }
 
 // OpenFailedLoads gives those that are unsettled, except the failures of a site that the table's declaration leaves out.
+// Jobs still read such a site's rows, so any that may be there twice stay open.
 func (t Table) OpenFailedLoads() []FailedLoad {
 	return slices.DeleteFunc(t.unsettled(), func(s FailedLoad) bool {
-		return !s.Dropped && !s.WasDeclared && len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site)
+		return !s.Dropped && !s.WasDeclared && !AnyDoubles(s.Owing) && len(t.Sites) > 0 && !slices.Contains(t.Sites, s.Site)
 	})
 }
 

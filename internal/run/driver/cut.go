@@ -59,6 +59,8 @@ type cutQuestion struct {
 	Asking bool
 	// Twinned names a table of which its cut and another site's have the same file (twins.go).
 	Twinned string
+	// LeftOut are the sites of which the job reads no rows.
+	LeftOut []piece.Site
 }
 
 // A cutAnswer has the Cuts, unless it has Outdated or Why.
@@ -78,6 +80,11 @@ type cutAnswer struct {
 func questionFor(site piece.Site, j ledger.Job, pinned []tabledb.Table) cutQuestion {
 	q := cutQuestion{Attempt: j.Attempt, IsProgram: j.Program != (core.Blob{}), Overtook: j.Overtook[site], Heard: slices.Contains(j.Heard, site)}
 	q.Spec = ledger.Spec{SQL: j.Query(), Now: j.Now, TimeZone: j.TimeZone, User: j.User, Creates: j.Creates, Writes: j.Writes, AllowPartial: j.AllowPartial}
+	for _, s := range j.Partial {
+		if s.LeftOut {
+			q.LeftOut = append(q.LeftOut, s.Site)
+		}
+	}
 	for _, table := range pinned {
 		if table.IsOutput() {
 			q.Outputs = append(q.Outputs, plan.Table{Name: table.Name, Columns: table.Columns})
@@ -224,19 +231,22 @@ func (c *cutting) look(ctx context.Context) (err error) {
 	} else if err := c.findTwins(ctx); err != nil {
 		return err
 	}
-	wasOwed := c.cut.Owed
+	was := c.cut
 	if err := c.findLacks(ctx); err != nil {
 		return err
 	}
-	if c.cut.Attempt = c.Attempt; c.Spec.AllowPartial {
+	if c.cut.Attempt = c.Attempt; c.Spec.AllowPartial && !c.lacks.hasDoubles() {
 		c.cut.Without, c.lacks = c.lacks.shortfalls(func(piece.Site) bool { return true }), MissingInput{}
 	} else if len(c.lacks.delays) > 0 {
-		if c.cut.Exists() && c.cut.Owed == wasOwed {
+		if c.cut.Exists() && c.cut.Owed == was.Owed && c.cut.Doubled == was.Doubled {
 			return nil
 		}
 		return cuts.Write(ctx, c.key(), c.cut)
 	}
-	if c.cut.After, c.cut.End = after, after; c.tail.Name != "" || hasShare {
+	if c.outdated, err = c.mayHaveDroppedTwin(ctx); err != nil {
+		return err
+	}
+	if c.cut.After, c.cut.End = after, after; !c.outdated && (c.tail.Name != "" || hasShare) {
 		if err := c.findEnd(ctx); err != nil {
 			return err
 		}
@@ -322,7 +332,7 @@ func (c *cutting) findLacks(ctx context.Context) error {
 			c.cut.Awaited = openLoads(table, read)
 		}
 		c.lacks.noteFailedLoads(table, failed, read, in.sites.standing)
-		c.cut.Owed = c.cut.Owed || len(c.lacks.delays) > 0
+		c.cut.Owed, c.cut.Doubled = c.cut.Owed || len(c.lacks.delays) > 0, c.cut.Doubled || c.lacks.hasDoubles()
 		c.lacks.noteOpenLoads(table, c.site, c.cut.Awaited, read)
 	})
 	return c.judgement.settle(ctx, in, tables, &q)

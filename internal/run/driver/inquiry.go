@@ -48,7 +48,12 @@ type inquiry struct {
 	began time.Time
 	// sites are those whose answers the job's record lacks.
 	sites []piece.Site
-	twins twinFinder
+	// concerns has each site's at the start. No failed load holds a job that mayBePartial.
+	concerns     map[piece.Site]concern
+	mayBePartial bool
+	// recompared are the sites that an earlier driver had heard before it could compare their files with all the others' (twins.go).
+	recompared []piece.Site
+	twins      twinFinder
 
 	mu      sync.Mutex
 	unheard map[piece.Site]concern
@@ -104,20 +109,33 @@ func hasLoaded(site piece.Site, table tabledb.Table) bool {
 		slices.ContainsFunc(table.Loads, isOwn) || table.Grants.Of(site).Opening || len(table.Failures(site)) > 0
 }
 
-// newInquiry leaves out the sites that have been removed or left out, and those whose answers the job's record has.
+// newInquiry leaves out the sites that have been removed or left out. It waits for those whose answers the job's record has only if
+// that lacks some site's cut, since one driver must compare the files of all cuts.
 func newInquiry(m *mesh.Mesh, j ledger.Job, pinned []tabledb.Table) *inquiry {
 	q := &inquiry{mesh: m, began: time.Now(), unheard: map[piece.Site]concern{}, held: map[piece.Site]wait{}, heard: make(chan struct{}), final: !j.Asking}
-	q.heardAt, q.again = map[piece.Site]time.Time{}, make(chan struct{})
+	q.concerns, q.heardAt, q.again = map[piece.Site]concern{}, map[piece.Site]time.Time{}, make(chan struct{})
+	q.mayBePartial = j.AllowPartial
+	hasCut := map[piece.Site]bool{}
 	for _, table := range pinned {
 		for _, site := range m.Sites() {
-			if heard := slices.Contains(j.Heard, site); heard && slices.Contains(table.Grants.Sites(), site) {
-				q.heardAt[site] = time.Time{}
-			} else if !heard && !table.IsOutput() && !j.LeavesOut(site) && m.SiteStanding(site) != mesh.Removed {
-				q.unheard[site] = max(q.unheard[site], concernOf(site, m.SiteStanding(site), table, j))
+			if !table.IsOutput() && !j.LeavesOut(site) && m.SiteStanding(site) != mesh.Removed {
+				q.concerns[site] = max(q.concerns[site], concernOf(site, m.SiteStanding(site), table, j))
+				hasCut[site] = hasCut[site] || slices.Contains(table.Grants.Sites(), site)
 			}
 		}
 	}
-	q.sites = slices.Sorted(maps.Keys(q.unheard))
+	q.sites = tabledb.Except(slices.Sorted(maps.Keys(q.concerns)), func(site piece.Site) bool { return slices.Contains(j.Heard, site) })
+	lacksCut := slices.ContainsFunc(q.sites, func(site piece.Site) bool { return hasCut[site] })
+	for site, concern := range q.concerns {
+		switch {
+		case slices.Contains(q.sites, site):
+			q.unheard[site] = concern
+		case hasCut[site] && lacksCut:
+			q.unheard[site], q.recompared = concern, append(q.recompared, site)
+		case concern != stranger && j.Asking:
+			q.heardAt[site] = time.Time{}
+		}
+	}
 	return q
 }
 
@@ -126,7 +144,7 @@ func (a *attempt) inquire(j ledger.Job, pinned []tabledb.Table) *inquiry {
 	q := newInquiry(a.term.Mesh, j, pinned)
 	for _, site := range a.term.Mesh.Sites() {
 		hasCut := slices.ContainsFunc(pinned, func(t tabledb.Table) bool { return slices.Contains(t.Grants.Sites(), site) })
-		if hasCut || slices.Contains(q.sites, site) {
+		if hasCut || slices.Contains(q.sites, site) || j.Asking && q.concerns[site] != stranger {
 			a.term.work.Go(func() { a.ask(q, site, questionFor(site, j, pinned)) })
 		}
 	}
@@ -134,13 +152,16 @@ func (a *attempt) inquire(j ledger.Job, pinned []tabledb.Table) *inquiry {
 	return q
 }
 
-// answered gives what the sites have answered so far.
+// answered gives what the sites have answered so far. It gives nothing until the files of those in the job's record have been compared too.
 func (q *inquiry) answered() ledger.Answers {
 	if q == nil { // a slice asks no site
 		return ledger.Answers{}
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if slices.ContainsFunc(q.recompared, func(site piece.Site) bool { return q.unheard[site] == debtor }) {
+		return ledger.Answers{}
+	}
 	return ledger.Answers{Sites: slices.Clip(q.answers.Sites), Cuts: slices.Clip(q.answers.Cuts), Without: slices.Clip(q.answers.Without)}
 }
 
@@ -277,11 +298,11 @@ func (q *inquiry) awaited() (now standing) {
 }
 
 // askOnceMore is for a job that has had to wait for some site. A load that has failed meanwhile at another must hold it too,
-// as it would at the gate. So the job waits for a second answer of those that are in reach. It needs the lock.
+// as it would at the gate. So the job waits for each site's second answer as it did for the first, even if that site is dark. It needs the lock.
 func (q *inquiry) askOnceMore() {
 	for site, at := range q.heardAt {
-		if at.Before(q.heldAt) || time.Since(at) > soundInquiry {
-			q.unheard[site] = loader
+		if !q.mayBePartial && (at.Before(q.heldAt) || time.Since(at) > soundInquiry) {
+			q.unheard[site] = max(q.concerns[site], loader)
 		}
 	}
 	if q.heardAt = nil; q.awaited().awaited != "" {

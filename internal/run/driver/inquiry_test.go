@@ -141,6 +141,23 @@ func TestALoadThatFailsWhileAJobWaitsForAnotherSiteHoldsIt(t *testing.T) {
 	}
 }
 
+// M2205
+func TestAJobThatHasWaitedForOneSiteNeedsASecondAnswerOfAnotherThatHasGoneDark(t *testing.T) {
+	t.Parallel()
+	n := newNight(t, "b/0")
+	n.commit(n.begin("b", "t", "p=1", 10, plain), 10)
+	j, pinned := n.run("FROM t, u")
+	q := newInquiry(n.Mesh, j, pinned)
+	q.hear("b", cutAnswer{}, true)
+	n.cluster.Cut("a", "b")
+	meshtest.Eventually(t, "site b counts as dark", func() bool { return !n.Mesh.Reachable("b") })
+	q.hold("a", wait{why: "a load is open"})
+	q.hear("a", cutAnswer{}, true)
+	if now := q.look(); now.final || now.awaited != "b" {
+		t.Errorf("the job's input is final (%v), or it waits for %q", now.final, now.awaited)
+	}
+}
+
 func TestAPinnedJobFailsAtItsDeadlineIfASiteStaysSilent(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -50,6 +50,8 @@ type delay struct {
 	archived string
 	// forgotten says that the site has lost the record of some loads, and no loader has failed.
 	forgotten bool
+	// doubles says that the table may have some of the site's rows twice.
+	doubles bool
 	// label is one that partly loaded partitions lack, if the job reads others that they have.
 	label string
 	// passedOver says that no site has the partitions, and the table has later ones.
@@ -72,6 +74,9 @@ func (d delay) String() string {
 	}
 	if d.lack == behind || d.lack == unmarked {
 		return describeWatermark(d)
+	}
+	if d.doubles {
+		return fmt.Sprintf("site %s has loaded a file into table %s that another site has loaded too", d.site, d.table)
 	}
 	if d.forgotten {
 		return fmt.Sprintf("site %s may have lost its newest loads of table %s", d.site, d.table)
@@ -154,7 +159,9 @@ func (v MissingInput) Remedy(id tabledb.JobID) string {
 			atSite = "restore it in the store, and the job goes on by itself; "
 		}
 	case abandoned:
-		atSite = v.advice[repaymentKey(d.table, d.site)]
+		if atSite = v.advice[repaymentKey(d.table, d.site)]; d.doubles {
+			return strings.TrimSuffix(atSite, "; ")
+		}
 	}
 	return fmt.Sprintf("%sto go on without it, run `braid retry %s --allow-partial`", atSite, id)
 }
@@ -228,6 +235,11 @@ func (v *MissingInput) askAboutColumns(q *questionnaire, table tabledb.Table) {
 // isHopeless reports whether the job lacks rows that no wait would bring.
 func (v MissingInput) isHopeless() bool { return slices.ContainsFunc(v.delays, delay.isHopeless) }
 
+// hasDoubles reports whether the job may read some rows twice.
+func (v MissingInput) hasDoubles() bool {
+	return slices.ContainsFunc(v.delays, func(d delay) bool { return d.doubles })
+}
+
 // add keeps one reason for each site and table: one that no seal would get past, or else the first.
 // Nobody is late with what has expired, unless a load of it has failed since. Package await has seen to that for unloaded dates.
 func (v *MissingInput) add(table tabledb.Table, lack lack, bySite map[piece.Site][]string) {
@@ -290,9 +302,10 @@ func partitionsOf(loads ...tabledb.Load) (partitions []string) {
 
 // shortfalls gives what a job goes without if it runs now. A site that is behind
 // and dark is left out altogether, or the job would wait for its older rows.
+// One that is in reach holds the job itself for rows that may count twice, and then says what else it lacks.
 func (v MissingInput) shortfalls(reachable func(piece.Site) bool) (all []tabledb.Shortfall) {
 	for _, d := range v.delays {
-		if slices.ContainsFunc(all, func(s tabledb.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
+		if d.doubles && reachable(d.site) || slices.ContainsFunc(all, func(s tabledb.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
 			continue
 		}
 		s := tabledb.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: !d.isHopeless() && !reachable(d.site)}

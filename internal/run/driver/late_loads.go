@@ -82,6 +82,7 @@ func (v *MissingInput) noteFailedLoads(table tabledb.Table, failedLoads []tabled
 		v.advice[repaymentKey(table.Name, site)] = repayment(table.Name, site, owed, failed[site])
 		if i := slices.IndexFunc(v.delays, delay{table: table.Name, site: site}.sameSource); i >= 0 && v.delays[i].lack == abandoned {
 			v.delays[i].forgotten = len(owed) > 0 && !slices.ContainsFunc(owed, func(o tabledb.Owing) bool { return o.Why == "" })
+			v.delays[i].doubles = tabledb.AnyDoubles(owed)
 		}
 	}
 	v.doubt(table, slices.Compact(slices.Sorted(slices.Values(doubts))))
@@ -93,7 +94,8 @@ func repaymentKey(table string, site piece.Site) tabledb.Shortfall {
 
 // repayment says what would end the wait for a site's failed loads into some dates. It tells of one loader's, and of the next once those are settled.
 func repayment(table string, site piece.Site, owing []tabledb.Owing, dates []string) string {
-	if i := slices.IndexFunc(owing, func(o tabledb.Owing) bool { return o.Why != "" }); i >= 0 { // no command has failed, so there is none to repeat
+	doubles := tabledb.AnyDoubles(owing)
+	if i := slices.IndexFunc(owing, func(o tabledb.Owing) bool { return o.Why != "" && o.Doubles == doubles }); i >= 0 { // no command has failed, so there is none to repeat
 		return fmt.Sprintf("at site %s, %s, and then run `%s` there; ", site, owing[i].Why, tabledb.ForgoCommand(table, "", owing[i].Partition))
 	}
 	if len(owing) == 0 || owing[0].Loader == "" {

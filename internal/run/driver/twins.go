@@ -4,9 +4,11 @@ package driver
 //
 // If the pinned version has one of the two loads, the site of the later one finds that before it answers, and owes a debt (tabledb.FindTwins).
 // If it has neither, only the driver sees both cuts. It then has one site publish, and starts again, so that the next pin has one.
+// That debt holds a job with AllowPartial too, which may lack rows but must never count one twice.
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"braid/internal/base/piece"
@@ -23,14 +25,24 @@ func (c *cutting) findTwins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch found, err := c.book.Log.FindTwins(ctx, c.tail, h); {
-	case found:
+	found, err := c.book.Log.FindTwins(ctx, c.tail, h, c.LeftOut...)
+	if found {
 		return core.ErrChanged
-	case c.Spec.AllowPartial: // the list that could not be read may be at a site that the job does without
-		return nil
-	default:
-		return err
 	}
+	return err
+}
+
+// mayHaveDroppedTwin reports whether the table has lost rows since a job was pinned that has then waited for a twin. The user has
+// probably dropped one of the two loads, and the job would read both. It asks the ledger's leader, since that may have just happened.
+func (c *cutting) mayHaveDroppedTwin(ctx context.Context) (bool, error) {
+	if !c.cut.Doubled {
+		return false, nil
+	}
+	table, err := c.book.Table(ctx, c.pin.Table)
+	if errors.Is(err, core.ErrNotFound) {
+		return true, nil
+	}
+	return err == nil && !tabledb.OnlyGrewSince(table, c.pin.Version), err
 }
 
 func (c *cutting) listContents(ctx context.Context) (err error) {
