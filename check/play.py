@@ -13,6 +13,7 @@ import asking
 import disks
 import errands
 import folds
+import followers
 import heirs
 import intern
 import lake
@@ -35,6 +36,7 @@ from history import PATIENCE
 from lab import POLICY, Lab
 from proofs import audited_reads
 from reach import traces
+from streams import FOLLOWED
 from surplus import Watch
 from upkeep import Operator, done
 from world import World
@@ -177,7 +179,7 @@ class Run:
         self.set_policy()
         self.only_with("shippers", shippers.prepare, self.renew_patience)
         hours = folds.HOURS if "folds" in self.world.extras else 0
-        with self.under_load(shippers.CREW + folds.CREW * bool(hours)):
+        with self.under_load(shippers.CREW + folds.CREW * bool(hours) + followers.CREW * ("followers" in self.world.extras)):
             for _ in range(hours):
                 self.nemesis.rounds(faults // hours, only, lambda: False)
                 folds.pass_an_hour(self.lab, self.nemesis)
@@ -195,7 +197,7 @@ class Run:
 
     def drop_shipped(self):
         self.only_with("shippers", shippers.drop)
-        for table in ("trips", "trucks", "tolls", "scans"):  # The lab has loaded these.
+        for table in ("trips", "trucks", "tolls", "scans", FOLLOWED):  # The lab has loaded the first four.
             self.client.ask("drop", "--table", table)
         self.await_disks("all dropped", self.world.nodes(), disks.leftovers, under="**")
 
@@ -359,6 +361,7 @@ class Run:
             list(pool.map(self.client.get, kept))
 
     def heal(self):
+        self.only_with("followers", followers.audit, self.renew_patience)
         self.renew_patience()
         self.client.insist(
             lambda: self.lab.call(self.client.site(), "jobs", "--limit", 0),

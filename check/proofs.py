@@ -23,6 +23,7 @@ REQUIRED = {
     "shippers": ["jobs that read a copy by key", "jobs that waited for a watermark", "reads of a table that MERGE keeps"],
     "dark-loads": ["loads confirmed at a dark site"],
     "folds": ["folds", "faults as a fold began", "lots dropped an hour later", "lots repeated an hour later"],
+    "followers": ["followers killed", "followed logs counted in full"],
     "restore": ["restores"],
     "residency": [
         "restricted reads served in the region",

@@ -11,7 +11,7 @@ from typing import Any
 import folds
 from clients import Client
 from shippers import LATE_SHIPPERS, nights_ended, plan_lot, read
-from streams import LATE, TABLE
+from streams import LATE, MISMATCH, TABLE
 
 OUTAGE_S = 12  # The lab starts a node again only at a time that is fixed beforehand.
 
@@ -56,12 +56,12 @@ def upgrade(client: Any, nemesis: Any, renew_patience: Callable[[], None], binar
         nemesis.inject(nemesis.make("cut site", OUTAGE_S, client.draw.choice(client.world.homes())))
         time.sleep(client.draw.uniform(3, 8))
         nemesis.inject(nemesis.make("kill all", OUTAGE_S))
+        draft.replace(lab.braid)
 
     draft = Path(shutil.copy(binary, f"{lab.braid}.new"))
     calls = try_lots(client, end_in_the_dark)
-    draft.replace(lab.braid)
     lab.record("upgraded", lab.now(), confirmed=sum(call["exit"] == 0 for call in calls))
-    read_while_repeating(client, calls, renew_patience, forgo=False)
+    read_while_repeating(client, calls, renew_patience, forgo=any(MISMATCH in call["error"] for call in calls))
 
 
 def read_while_repeating(client: Any, calls: list[dict], renew_patience: Callable[[], None], forgo: bool) -> None:

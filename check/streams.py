@@ -11,9 +11,10 @@ from pathlib import Path
 from answers import Oracle
 from history import History, earliest
 
-TABLE, STATE = "pings", "ping_state"
+TABLE, STATE, FOLLOWED = "pings", "ping_state", "app_log"
 # A lot that `braid load` adds after its day's watermark is late, and a job need not wait for it.
 ON_TIME, LATE, CORRECTION = "on time", "late", "correction"
+MISMATCH = "version mismatch"  # An earlier release's loader may outlive the upgrade.
 QUERY = "SELECT meter, lot, count(*) AS n, sum(units) AS units, max(tag) AS tag FROM {table} WHERE {where} GROUP BY ALL"
 CREATE = f"CREATE TABLE {STATE} AS SELECT 0::INT AS meter, 0::BIGINT AS n, '' AS tag, 0::INT AS night WHERE false"
 # Each reads the one before it. A statement that ran twice, or not at all, would change the counts for good.
@@ -98,7 +99,10 @@ def shipped_rows_count_once(history: History, oracle: Oracle) -> Iterator[str]:
 
 
 def sound_loads_succeed(history: History, _: Oracle) -> Iterator[str]:
-    yield from (f"lot {call['lot']} was refused: {call['error']}" for call in history.all("ship", exit=3))
+    upgraded = max((entry["began"] for entry in history.all("upgraded")), default=0)
+    for call in history.all("ship", exit=3):
+        if call["began"] > upgraded or MISMATCH not in call["error"]:
+            yield f"lot {call['lot']} was refused: {call['error']}"
     for spell in history.all("dark loads"):
         if spell["confirmed"] < spell["tried"]:
             yield f"{spell['site']} confirmed {spell['confirmed']} of {spell['tried']} loads while it was cut off"
@@ -127,12 +131,27 @@ def no_step_outruns_its_input(history: History, _: Oracle) -> Iterator[str]:
                 yield f"in night {call['night']}, {after} finished though {before} had {states[before]}"
 
 
+def followed_lines_count_once(history: History, oracle: Oracle) -> Iterator[str]:
+    def counts(read: dict) -> list[tuple]:
+        return oracle.db.sql(f"SELECT site, n::INT, lines::INT, notes::INT FROM {oracle.read([read['file']])} ORDER BY site").fetchall()
+
+    yield from (f"a follower at {call['site']} stopped: {call['error']}" for call in history.all("follow", exit=3))
+    for read in history.all("count lines", exit=0):
+        yield from (f"a job had {n} rows of {site}'s {lines} lines, with {notes} notes" for site, n, lines, notes in counts(read) if n != lines or notes != 1)
+    for read in history.all("all lines"):
+        if (got := {site: n for site, n, *_ in counts(read)}) != read["written"]:
+            yield f"the followers loaded {got} of {read['written']} lines"
+
+
 def reached(history: History) -> Iterator[str]:
     known = lots(history)
     yield from (f"lots shipped ({lot.kind})" for lot in known.values() if lot.came < math.inf)
     yield from ("shipped lots dropped by their load's id" for _ in history.all("unship", exit=0))
     yield from ("shippers killed" for _ in history.all("ship", exit=None))
     yield from ("loads confirmed at a dark site" for spell in history.all("dark loads") for _ in range(spell["confirmed"]))
+    yield from ("followers killed" for _ in history.all("follow", exit=None))
+    yield from (f"logs rotated ({entry['how']})" for entry in history.all("rotated"))
+    yield from ("followed logs counted in full" for _ in history.all("all lines"))
     yield from ("restores" for _ in history.all("restored", exit=0))
     yield from ("lots that an earlier release confirmed" for entry in history.all("upgraded") for _ in range(entry["confirmed"]))
     yield from ("folds" for entry in history.all("folded") for _ in range(entry["count"]))
@@ -154,4 +173,4 @@ def write_chain(folder: Path, mark: str) -> None:
         (folder / f"{name}.sql").write_text(mark + statement)
 
 
-CHECKS = [shipped_rows_count_once, sound_loads_succeed, state_follows_its_nights, no_step_outruns_its_input]
+CHECKS = [shipped_rows_count_once, sound_loads_succeed, state_follows_its_nights, no_step_outruns_its_input, followed_lines_count_once]

@@ -98,6 +98,22 @@ class Streams(Record):
         self.read(1)
         self.expect(ONCE)
 
+    def count_lines(self, row, what="count lines"):
+        self.add(what, exit=0, file=self.receive(f"site,n,lines,notes\n{row}\n"), written={"a": 5})
+
+    def test_sound_follower(self):
+        self.count_lines("a,3,3,1")
+        self.count_lines("a,5,5,1", "all lines")
+        self.expect()
+
+    def test_line_counts_twice(self):
+        self.count_lines("a,4,3,1")
+        self.expect("followed_lines_count_once")
+
+    def test_line_is_never_loaded(self):
+        self.count_lines("a,4,4,1", "all lines")
+        self.expect("followed_lines_count_once")
+
     def test_refused_lot(self):
         self.ship(1, exit=3)
         self.expect(SUCCEED)
