@@ -10,7 +10,7 @@ from typing import Any
 
 import folds
 from clients import Client
-from shippers import LATE_SHIPPERS, nights_ended, plan_lot, read
+from shippers import LATE_SHIPPERS, day, nights_ended, plan_lot, read
 from streams import LATE, MISMATCH, TABLE
 
 OUTAGE_S = 12  # The lab starts a node again only at a time that is fixed beforehand.
@@ -61,6 +61,10 @@ def upgrade(client: Any, nemesis: Any, renew_patience: Callable[[], None], binar
     draft = Path(shutil.copy(binary, f"{lab.braid}.new"))
     calls = try_lots(client, end_in_the_dark)
     lab.record("upgraded", lab.now(), confirmed=sum(call["exit"] == 0 for call in calls))
+    renew_patience()
+    client.ask("declare", TABLE, "--watermark", "seen_at")
+    for site in client.world.homes():
+        client.ask("load", TABLE, "--through", f"{day(1)}T00:00", site=site, what="through", day=day(0))
     read_while_repeating(client, calls, renew_patience, forgo=any(MISMATCH in call["error"] for call in calls))
 
 
