@@ -219,14 +219,14 @@ func (p Period) narrows(other Period) bool {
 // date reads a term whose value is a whole date or time.
 func (t term) date() (time.Time, spelling, bool) {
 	value := unescaper.Replace(t.value)
-	if t.barred || len(value) < len("200601") || value[0] != '1' && value[0] != '2' {
+	if t.barred || len(value) < len("200601") || value[:4] < "1900" || value[:4] > "2199" { // every spelling begins with the year
 		return time.Time{}, spelling{}, false
 	}
 	for _, s := range spellings {
 		if (s.layout == "200601" || s.layout == "2006010215") && !aboutTime.MatchString(t.column) {
 			continue
 		}
-		if at, err := time.Parse(s.layout, value); err == nil && at.Year() >= 1900 && at.Year() < 2200 {
+		if at, err := time.Parse(s.layout, value); err == nil {
 			if fraction := fractionOf.FindStringSubmatch(value); s.unit == second && fraction != nil { // which any layout reads, and none prints
 				s.layout = strings.Replace(s.layout, ":05", ":05."+strings.Repeat("0", len(fraction[1])), 1)
 			}
