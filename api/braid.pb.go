@@ -5113,19 +5113,25 @@ func (x *AttachRequest) GetWriterZone() string {
 
 // Which files are read, and how text is written in them. Each field is the flag of `braid load` with that name.
 type TextOptions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Delimiter     string                 `protobuf:"bytes,1,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
-	Quote         string                 `protobuf:"bytes,2,opt,name=quote,proto3" json:"quote,omitempty"`
-	Escape        string                 `protobuf:"bytes,3,opt,name=escape,proto3" json:"escape,omitempty"`
-	Encoding      string                 `protobuf:"bytes,4,opt,name=encoding,proto3" json:"encoding,omitempty"`
-	Nulls         []string               `protobuf:"bytes,5,rep,name=nulls,proto3" json:"nulls,omitempty"`
-	Columns       []string               `protobuf:"bytes,6,rep,name=columns,proto3" json:"columns,omitempty"`
-	Header        bool                   `protobuf:"varint,7,opt,name=header,proto3" json:"header,omitempty"`
-	DateFormats   []string               `protobuf:"bytes,8,rep,name=date_formats,json=dateFormats,proto3" json:"date_formats,omitempty"`
-	Format        string                 `protobuf:"bytes,270,opt,name=format,proto3" json:"format,omitempty"`
-	Exclude       []string               `protobuf:"bytes,271,rep,name=exclude,proto3" json:"exclude,omitempty"`
-	Comment       string                 `protobuf:"bytes,272,opt,name=comment,proto3" json:"comment,omitempty"`
-	TrustRows     bool                   `protobuf:"varint,273,opt,name=trust_rows,json=trustRows,proto3" json:"trust_rows,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Delimiter   string                 `protobuf:"bytes,1,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	Quote       string                 `protobuf:"bytes,2,opt,name=quote,proto3" json:"quote,omitempty"`
+	Escape      string                 `protobuf:"bytes,3,opt,name=escape,proto3" json:"escape,omitempty"`
+	Encoding    string                 `protobuf:"bytes,4,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Nulls       []string               `protobuf:"bytes,5,rep,name=nulls,proto3" json:"nulls,omitempty"`
+	Columns     []string               `protobuf:"bytes,6,rep,name=columns,proto3" json:"columns,omitempty"`
+	Header      bool                   `protobuf:"varint,7,opt,name=header,proto3" json:"header,omitempty"`
+	DateFormats []string               `protobuf:"bytes,8,rep,name=date_formats,json=dateFormats,proto3" json:"date_formats,omitempty"`
+	Format      string                 `protobuf:"bytes,270,opt,name=format,proto3" json:"format,omitempty"`
+	Exclude     []string               `protobuf:"bytes,271,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	Comment     string                 `protobuf:"bytes,272,opt,name=comment,proto3" json:"comment,omitempty"`
+	TrustRows   bool                   `protobuf:"varint,273,opt,name=trust_rows,json=trustRows,proto3" json:"trust_rows,omitempty"`
+	// Set for --on-error quarantine.
+	MaxRejects string `protobuf:"bytes,420,opt,name=max_rejects,json=maxRejects,proto3" json:"max_rejects,omitempty"`
+	// Set for --duplicates skip.
+	SkipDuplicates bool `protobuf:"varint,421,opt,name=skip_duplicates,json=skipDuplicates,proto3" json:"skip_duplicates,omitempty"`
+	// No flag: the files were loaded before, and are read again to heal that load.
+	Accepted      bool `protobuf:"varint,422,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5240,6 +5246,27 @@ func (x *TextOptions) GetComment() string {
 func (x *TextOptions) GetTrustRows() bool {
 	if x != nil {
 		return x.TrustRows
+	}
+	return false
+}
+
+func (x *TextOptions) GetMaxRejects() string {
+	if x != nil {
+		return x.MaxRejects
+	}
+	return ""
+}
+
+func (x *TextOptions) GetSkipDuplicates() bool {
+	if x != nil {
+		return x.SkipDuplicates
+	}
+	return false
+}
+
+func (x *TextOptions) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
 	}
 	return false
 }
@@ -7169,9 +7196,11 @@ type BeginLoadRequest struct {
 	// The command has just healed a load, so the site need not wait again for nodes that may be starting.
 	HasHealed bool `protobuf:"varint,30,opt,name=has_healed,json=hasHealed,proto3" json:"has_healed,omitempty"`
 	// If the sources are all that the command has found, hashes of every file and folder of which they are all.
-	Covered       []uint64 `protobuf:"fixed64,32,rep,packed,name=covered,proto3" json:"covered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Covered []uint64 `protobuf:"fixed64,32,rep,packed,name=covered,proto3" json:"covered,omitempty"`
+	// A file whose bytes its partition has at this site, or gets from another of the sources, is passed over.
+	SkipDuplicates bool `protobuf:"varint,420,opt,name=skip_duplicates,json=skipDuplicates,proto3" json:"skip_duplicates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginLoadRequest) Reset() {
@@ -7293,6 +7322,13 @@ func (x *BeginLoadRequest) GetCovered() []uint64 {
 		return x.Covered
 	}
 	return nil
+}
+
+func (x *BeginLoadRequest) GetSkipDuplicates() bool {
+	if x != nil {
+		return x.SkipDuplicates
+	}
+	return false
 }
 
 type BeginLoadResponse struct {
@@ -8226,7 +8262,10 @@ type SharedFile struct {
 	// The file as the loader sees it. A node that sees anything else does not read it.
 	Stamp string `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The SHA-256 that it must have, once that is known.
-	Hash          []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	// A rejected line is recorded as of this file, and with so much added to its number.
+	Name          string `protobuf:"bytes,420,opt,name=name,proto3" json:"name,omitempty"`
+	LinesBefore   int64  `protobuf:"varint,421,opt,name=lines_before,json=linesBefore,proto3" json:"lines_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8294,6 +8333,20 @@ func (x *SharedFile) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *SharedFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedFile) GetLinesBefore() int64 {
+	if x != nil {
+		return x.LinesBefore
+	}
+	return 0
 }
 
 type ReadFilesRequest struct {
@@ -10708,7 +10761,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x03\n" +
 	"\vTextOptions\x12\x1c\n" +
 	"\tdelimiter\x18\x01 \x01(\tR\tdelimiter\x12\x14\n" +
 	"\x05quote\x18\x02 \x01(\tR\x05quote\x12\x16\n" +
@@ -10722,7 +10775,11 @@ const file_braid_proto_rawDesc = "" +
 	"\aexclude\x18\x8f\x02 \x03(\tR\aexclude\x12\x19\n" +
 	"\acomment\x18\x90\x02 \x01(\tR\acomment\x12\x1e\n" +
 	"\n" +
-	"trust_rows\x18\x91\x02 \x01(\bR\ttrustRows\"\xa0\x01\n" +
+	"trust_rows\x18\x91\x02 \x01(\bR\ttrustRows\x12 \n" +
+	"\vmax_rejects\x18\xa4\x03 \x01(\tR\n" +
+	"maxRejects\x12(\n" +
+	"\x0fskip_duplicates\x18\xa5\x03 \x01(\bR\x0eskipDuplicates\x12\x1b\n" +
+	"\baccepted\x18\xa6\x03 \x01(\bR\baccepted\"\xa0\x01\n" +
 	"\x0eAttachResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
 	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +
@@ -10877,7 +10934,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
-	"\x06loader\x18\x04 \x01(\tR\x06loader\"\xaa\x03\n" +
+	"\x06loader\x18\x04 \x01(\tR\x06loader\"\xd4\x03\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -10894,7 +10951,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\x12\x1d\n" +
 	"\n" +
 	"has_healed\x18\x1e \x01(\bR\thasHealed\x12\x18\n" +
-	"\acovered\x18  \x03(\x06R\acoveredJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\x8f\x05\n" +
+	"\acovered\x18  \x03(\x06R\acovered\x12(\n" +
+	"\x0fskip_duplicates\x18\xa4\x03 \x01(\bR\x0eskipDuplicatesJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\x8f\x05\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -10970,14 +11028,16 @@ const file_braid_proto_rawDesc = "" +
 	"\afolders\x18\x01 \x03(\tR\afolders\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"slots_each\x18\x03 \x01(\x05R\tslotsEach\"|\n" +
+	"slots_each\x18\x03 \x01(\x05R\tslotsEach\"\xb5\x01\n" +
 	"\n" +
 	"SharedFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\tR\x05stamp\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"\xc9\x01\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\x12\x13\n" +
+	"\x04name\x18\xa4\x03 \x01(\tR\x04name\x12\"\n" +
+	"\flines_before\x18\xa5\x03 \x01(\x03R\vlinesBefore\"\xc9\x01\n" +
 	"\x10ReadFilesRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05files\x18\x02 \x03(\v2\x14.braid.v1.SharedFileR\x05files\x12)\n" +

@@ -15,7 +15,8 @@ func attachVerb() *cobra.Command {
 		Long: `Make the files below a prefix in this site's store, or in a folder that its nodes
 share, part of a table. The site's operator must have allowed the place. Formats,
 partitions, types and the flags for text are as for braid load, and the flags
-hold for files that come later, too. A job fails while a file would be refused.
+hold for files that come later, too. A refused file fails the jobs that may read
+its partition.
 
 Each job has the site list the files again, and reads them as they were then.
 Parquet stays where it is. A text file is converted once for each version of it.

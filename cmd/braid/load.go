@@ -27,7 +27,8 @@ column=value are partitions. CSV files have a header line. Names that begin with
 . or _ are passed over, and so are those that --exclude matches. If a name does
 not say its file's format, as app.log does not, give it with --format.
 
-A load is all or nothing, and repeating it adds only the files that are new. A
+A load is all or nothing, except that a bad file keeps only its own partition out
+of a table that exists. Repeating a load adds only the files that are new. A
 file that may be one that the table has (moved, copied, corrected, grown, or read
 with other options) is refused, until --skip-loaded, --append or --replace says
 what it is. Equal files within one load all count.
@@ -62,7 +63,7 @@ The table gains columns that it lacks, and a number's type widens as needed. A
 row that does not fit its header, or a value that would be rounded, fails the
 load with its file and line. So does a file that shares no column with the table,
 or that belongs to a Delta, Iceberg or Hudi table (braid attach reads the first
-two). See docs/files.md.`
+two). --on-error quarantine sets bad lines aside instead. See docs/files.md.`
 
 // loadVerb has four switches that let a load go on which would be refused. Their gain was not measured.
 //
@@ -246,6 +247,9 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 	if done.Files > 0 {
 		fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
 			spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
+	}
+	if done.Rejected > 0 {
+		fmt.Printf("rejected %s; `braid sql 'FROM rejects.%s'` lists them\n", count(done.Rejected, "line"), spec.Table)
 	}
 	if done.ResumedFiles > 0 {
 		fmt.Printf("resumed an interrupted load, which had stored %d of those files\n", done.ResumedFiles)

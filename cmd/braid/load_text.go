@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,7 +30,24 @@ func textFlags(cmd *cobra.Command) func() (*api.TextOptions, error) {
 	// This loads valid files that look mistaken. It is off because a total or a title would count as a row, so turn it on
 	// only for a source whose refusal you have looked into. See journal/doubtful-files.md.
 	flags.BoolVar(&text.TrustRows, "trust-rows", false, "read files as they are written, though a line looks like a title, units or a total, or a file looks cut short")
+	// This loads the good lines of a file that has a few bad ones. It is off because jobs then lack those lines, and only warn of it.
+	// Turn it on for logs whose writers cannot be mended. See journal/rejected-lines.md.
+	onError := flags.String("on-error", "refuse", "`what` to do with a bad line of text: refuse its file, or quarantine the line in rejects.TABLE")
+	mostRejected := flags.String("max-rejects", "1%", "with quarantine, refuse a file that has more bad lines than this `number` or percentage, which is rounded up")
+	// This passes over a batch that was sent twice. It is off because two equal files may both hold new rows, so turn it on only if
+	// the rows have times or ids. See journal/rejected-lines.md.
+	duplicates := flags.String("duplicates", "refuse", "`what` to do with a file that has the bytes of another in its partition: refuse or skip")
 	return func() (*api.TextOptions, error) {
+		switch text.SkipDuplicates = *duplicates == "skip"; {
+		case *duplicates != "refuse" && !text.SkipDuplicates:
+			return nil, usageError("--duplicates takes refuse or skip, not %q", *duplicates)
+		case *onError == "quarantine":
+			text.MaxRejects = cmp.Or(*mostRejected, "?")
+		case *onError != "refuse":
+			return nil, usageError("--on-error takes refuse or quarantine, not %q", *onError)
+		case flags.Changed("max-rejects"):
+			return nil, usageError("--max-rejects is for use with --on-error quarantine")
+		}
 		if text.Delimiter == "tab" || text.Delimiter == `\t` {
 			text.Delimiter = "\t"
 		}

@@ -58,7 +58,16 @@ func (c clerk) scanAvro(path string) (*avroScan, error) {
 	return &avroScan{file, source, named(file.Columns, duck.Scan(0))}, nil
 }
 
+// isBlankAvro reports whether a file is Avro of no bytes, as a capture writes for a period without events. It has no rows, and no columns.
+func isBlankAvro(path string, format fileformat.Format) bool {
+	info, err := os.Stat(path)
+	return format == fileformat.Avro && err == nil && info.Size() == 0
+}
+
 func (c clerk) schemaOfAvro(path string) (Schema, error) {
+	if isBlankAvro(path, fileformat.Avro) {
+		return Schema{}, nil
+	}
 	scan, err := c.scanAvro(path)
 	if err != nil {
 		return Schema{}, err
@@ -76,7 +85,7 @@ func (c clerk) schemaOfAvro(path string) (Schema, error) {
 
 // withAvroAsParquet calls convert with a Parquet file in the place of each Avro file. Its error names the originals.
 func (c clerk) withAvroAsParquet(v Conversion, convert func(*Conversion) ([]Converted, error)) ([]Converted, error) {
-	v.Sources = slices.Clone(v.Sources)
+	v.Sources = slices.DeleteFunc(slices.Clone(v.Sources), func(s Source) bool { return isBlankAvro(s.Path, fileformat.Stated(s.Path, v.Text.Format)) })
 	var trueNames []string
 	written, reads := map[string]piece.File{}, readsum.Process.Load()
 	for i, source := range v.Sources {
@@ -85,7 +94,7 @@ func (c clerk) withAvroAsParquet(v Conversion, convert func(*Conversion) ([]Conv
 		}
 		twin := filepath.Join(v.Dir, fmt.Sprint("avro-", i, ".parquet"))
 		defer os.Remove(twin)
-		file, err := c.writeAsParquet(source.Path, twin)
+		file, err := c.writeAsParquet(&v, source.Path, twin)
 		if err != nil {
 			return nil, blame([]string{source.Path}, err, nil)
 		}
@@ -104,12 +113,16 @@ func (c clerk) withAvroAsParquet(v Conversion, convert func(*Conversion) ([]Conv
 	return splits, err
 }
 
-func (c clerk) writeAsParquet(path, to string) (piece.File, error) {
+func (c clerk) writeAsParquet(v *Conversion, path, to string) (piece.File, error) {
 	scan, err := c.scanAvro(path)
 	if err != nil {
 		return piece.File{}, err
 	}
 	defer scan.Close()
+	if i := slices.IndexFunc(scan.Wide, func(column string) bool { return !v.declares(column) }); i >= 0 {
+		return piece.File{}, errorf(Input, "%s: column %q has decimals of over 38 digits, as BigQuery's BIGNUMERIC has; name its type with --type: "+
+			"a DECIMAL such as DECIMAL(38,9) if all its values fit, DOUBLE to round them, or VARCHAR to keep them as text", path, scan.Wide[i])
+	}
 	options := fmt.Sprint("FORMAT parquet, COMPRESSION lz4, USE_TMP_FILE false, ROW_GROUP_SIZE ", splitGroupRows, withoutDictionaries)
 	var notes []string
 	for key, value := range scan.Notes {

@@ -41,7 +41,9 @@ func asLines(query string) string {
 }
 
 func (c clerk) firstRows(f *typedFile) ([][]string, error) {
-	if f.Format == fileformat.Avro {
+	if isBlankAvro(f.Path, f.Format) {
+		return nil, nil
+	} else if f.Format == fileformat.Avro {
 		scan, err := c.scanAvro(f.Path)
 		if err != nil {
 			return nil, err

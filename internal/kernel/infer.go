@@ -35,6 +35,8 @@ type Inference struct {
 	Schemas []Schema
 	// Shapes sum up the values of the text files.
 	Shapes map[fileformat.Format]*textfile.Shape
+	// HasRejects says that there is something to store even if no file shows a column.
+	HasRejects bool
 }
 
 // A Schema is a file's own columns. They have types only if it is Parquet or Avro.
@@ -64,9 +66,10 @@ type inspection struct {
 
 // Findings are what some files hold, before their columns are united.
 type Findings struct {
-	Schemas []Schema
-	Shapes  map[fileformat.Format]*textfile.Shape
-	known   map[piece.ID]int // the places of the schemas
+	Schemas    []Schema
+	Shapes     map[fileformat.Format]*textfile.Shape
+	HasRejects bool
+	known      map[piece.ID]int // the places of the schemas
 }
 
 // An inference asks a child to unite the columns that were found, which only DuckDB can do for Parquet's types.
@@ -110,14 +113,14 @@ func (p *Pool) Inspect(ctx context.Context, sources []Source, text textfile.Opti
 
 // Unite is the other half, given the findings of all the sources.
 func (p *Pool) Unite(ctx context.Context, sources []Source, all *Findings) (Inference, error) {
-	if len(all.Schemas) == 0 {
+	if len(all.Schemas) == 0 && !all.HasRejects {
 		return Inference{}, nil
 	}
 	rep, err := p.ask(ctx, request{Infer: &inference{Sources: sources, Found: all.columns()}}, nil)
 	if err != nil {
 		return Inference{}, err
 	}
-	rep.Inferred.Schemas, rep.Inferred.Shapes = all.Schemas, all.Shapes
+	rep.Inferred.Schemas, rep.Inferred.Shapes, rep.Inferred.HasRejects = all.Schemas, all.Shapes, all.HasRejects
 	return *rep.Inferred, nil
 }
 
@@ -142,6 +145,7 @@ func (f *Findings) Add(more *Findings) {
 	if f.Shapes == nil {
 		f.Shapes, f.known = map[fileformat.Format]*textfile.Shape{fileformat.CSV: {}, fileformat.JSON: {}}, map[piece.ID]int{}
 	}
+	f.HasRejects = f.HasRejects || more.HasRejects
 	for _, schema := range more.Schemas { // each JSON file may have its keys in an order of its own
 		id := piece.Name(schema.Format, schema.Columns, schema.Unended, schema.Head, schema.RangeIndex, schema.WideIntegers)
 		if i, known := f.known[id]; known {
@@ -198,7 +202,7 @@ func (c clerk) inspect(lot *inspection) (*Findings, error) {
 		for _, field := range shape.Fields {
 			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
 		}
-		found.Add(&Findings{Schemas: []Schema{schema}, Shapes: map[fileformat.Format]*textfile.Shape{format: shape}})
+		found.Add(&Findings{Schemas: []Schema{schema}, Shapes: map[fileformat.Format]*textfile.Shape{format: shape}, HasRejects: schema.Head.HasRejects})
 	}
 	return found, nil
 }

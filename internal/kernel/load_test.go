@@ -23,7 +23,7 @@ func (r *rig) source(name, content string) Source {
 		check(r, os.WriteFile(path, []byte(content), 0o600))
 	}
 	partition, _ := filepath.Split(name)
-	return Source{path, strings.TrimSuffix(partition, "/")}
+	return Source{Path: path, Partition: strings.TrimSuffix(partition, "/")}
 }
 
 func (r *rig) load(batches ...[]Source) (columns []piece.Column, splits []Converted, err error) {

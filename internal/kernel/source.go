@@ -19,6 +19,9 @@ import (
 type Source struct {
 	Path      string
 	Partition string // such as "day=2027-01-04/region=eu", or empty
+	// A rejected line is recorded under Name, with LinesBefore added to its number, since Path may be a copy of a part of the file.
+	Name        string
+	LinesBefore int64
 }
 
 // formatOf names the file in its error.
@@ -32,9 +35,10 @@ func formatOf(path string, text textfile.Options) (fileformat.Format, error) {
 
 // A batch is files of one format.
 type batch struct {
-	format fileformat.Format
-	paths  []string
-	bytes  int64
+	format  fileformat.Format
+	paths   []string
+	sources []Source
+	bytes   int64
 }
 
 // batches divides sources by format, in order of first appearance.
@@ -52,7 +56,7 @@ func batches(sources []Source, text textfile.Options) (all []batch, err error) {
 		if i < 0 {
 			i, all = len(all), append(all, batch{format: format})
 		}
-		all[i].paths, all[i].bytes = append(all[i].paths, source.Path), all[i].bytes+info.Size()
+		all[i].paths, all[i].sources, all[i].bytes = append(all[i].paths, source.Path), append(all[i].sources, source), all[i].bytes+info.Size()
 	}
 	return all, nil
 }

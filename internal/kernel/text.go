@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/bits"
@@ -28,7 +30,11 @@ type textScan struct {
 	typed   []int // for each column, the place of its typed column, or 0
 	block   *lane.Block
 
-	unread []string
+	// values has a row with the columns for rejected lines, if the conversion has those. They are its last, and textfile never sees them.
+	values []textfile.Value
+
+	unread []Source
+	inHand Source
 	open   *textfile.Rows
 }
 
@@ -45,6 +51,9 @@ func (v converter) scanText(b batch) (*textScan, error) {
 			s.typed[i], names = len(names), append(names, c.Type)
 		}
 	}
+	if piece.MayHaveRejects(v.Columns) {
+		s.columns, s.values = s.columns[:len(piece.Visible(v.Columns))], make([]textfile.Value, len(v.Columns))
+	}
 	types, err := v.db.Types(names)
 	if err != nil {
 		return nil, err
@@ -53,7 +62,7 @@ func (v converter) scanText(b batch) (*textScan, error) {
 	// The count of rows is for the optimizer, which has nothing to choose here.
 	s.source = &duck.Source{Types: types, Rows: b.bytes + 1, Open: func([]bool) func() (*lane.Block, error) {
 		s.close()
-		s.unread = b.paths
+		s.unread = b.sources
 		return s.next
 	}}
 	return s, nil
@@ -87,7 +96,7 @@ func (s *textScan) next() (*lane.Block, error) {
 				lanes[2*i].Ints[rows], texts.Ends[rows] = 0, uint32(len(texts.Data))
 			}
 		}
-		lanes[2*len(values)].Ints[rows], lanes[2*len(values)+1].Ints[rows] = 0, line
+		lanes[2*len(s.typed)].Ints[rows], lanes[2*len(s.typed)+1].Ints[rows] = 0, line
 	}
 	if rows == 0 {
 		return nil, nil
@@ -132,7 +141,10 @@ func endAfter(b *lane.Block, rows int) {
 func (s *textScan) row() (values []textfile.Value, line int64, err error) {
 	for {
 		if s.open != nil {
-			if values, line, err = s.open.Next(); err != io.EOF {
+			values, line, err = s.open.Next()
+			if bad, isRejected := err.(*textfile.Rejected); isRejected && s.values != nil {
+				return s.rowOf(bad), bad.Line, nil
+			} else if err != io.EOF {
 				return values, line, err
 			}
 			s.close()
@@ -140,11 +152,18 @@ func (s *textScan) row() (values []textfile.Value, line int64, err error) {
 		if len(s.unread) == 0 {
 			return nil, 0, io.EOF
 		}
-		if s.open, err = textfile.Open(s.unread[0], s.options, s.columns, s.extent); err != nil {
+		if s.open, err = textfile.Open(s.unread[0].Path, s.options, s.columns, s.extent); err != nil {
 			return nil, 0, err
 		}
-		s.unread = s.unread[1:]
+		s.inHand, s.unread = s.unread[0], s.unread[1:]
 	}
+}
+
+// rowOf gives the row that stands for a rejected line.
+func (s *textScan) rowOf(bad *textfile.Rejected) []textfile.Value {
+	detail, _ := json.Marshal(map[string]string{"file": cmp.Or(s.inHand.Name, s.inHand.Path), "cause": bad.Cause, "written": bad.Text}) // strings cannot fail
+	s.values[len(s.columns)], s.values[len(s.columns)+1] = textfile.Value{Bits: s.inHand.LinesBefore + bad.Line, Parsed: true}, textfile.Value{Text: detail}
+	return s.values
 }
 
 // castText is a query for the kept columns of a textScan. It fails with the line of a value that DuckDB cannot cast.

@@ -29,6 +29,8 @@ type Answers struct {
 	Cuts []Cut
 	// Without has the open and failed loads that a job with AllowPartial has not waited for.
 	Without []tabledb.Shortfall
+	// Warnings tell of rejected lines in the cuts.
+	Warnings []string
 }
 
 // CutAt gives zero unless the job is known to read some of the site's unpublished loads.
@@ -70,7 +72,9 @@ func (j Job) hearing(all ...Answers) Job {
 				j.Cuts = append(slices.Clip(j.Cuts), cut)
 			}
 		}
-		j.Partial = withShortfalls(j.Partial, a.Without)
+		if j.Partial = withShortfalls(j.Partial, a.Without); len(a.Warnings) > 0 {
+			j.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.Warnings, a.Warnings))))
+		}
 	}
 	return j
 }

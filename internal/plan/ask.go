@@ -79,7 +79,7 @@ func (d *duck) ask(sql string, args ...string) ([][]string, error) {
 // askOver asks with an empty stand-in for each of some tables.
 func (d *duck) askOver(tables []Table) syntax.Ask {
 	return func(sql string, args ...string) ([][]string, error) {
-		return d.askAfter(emptyViews(tables), sql, args...)
+		return d.askAfter(emptyViews(tables)+emptyRejects(tables, sql), sql, args...)
 	}
 }
 

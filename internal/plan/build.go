@@ -58,7 +58,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	if times := slices.Contains(b.Forgo, piece.TimeFilters); (times || slices.Contains(b.Forgo, piece.FullSums)) && len(b.restricted()) == 0 {
 		rewrite.SumFirst(typist, q, times, b.TimeZone)
 	}
-	plan := &Plan{tree: b.tree, Columns: b.columns}
+	plan := &Plan{tree: b.tree, tables: b.Tables, Columns: b.columns}
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Scan {
 			plan.scans = append(plan.scans, n)

@@ -49,7 +49,7 @@ func (d *duck) noteCollations(tree syntax.Node, tables []Table, columns []piece.
 			texts = append(texts, fmt.Sprintf("%s AS of_%d_%d", text, i, len(texts)))
 		}
 	}
-	made, err := d.askAfter(emptyViews(tables)+"CREATE OR REPLACE TEMP TABLE braid_made AS SELECT "+strings.Join(texts, ", ")+" FROM ("+sql+"\n) LIMIT 0",
+	made, err := d.askAfter(emptyViews(tables)+emptyRejects(tables, sql)+"CREATE OR REPLACE TEMP TABLE braid_made AS SELECT "+strings.Join(texts, ", ")+" FROM ("+sql+"\n) LIMIT 0",
 		"SELECT sql FROM duckdb_tables() WHERE temporary AND table_name = 'braid_made'")
 	if err != nil {
 		return err

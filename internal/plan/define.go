@@ -71,7 +71,7 @@ func (d *duck) checkMacro(macro ddl.Definition, q Query) error {
 	if err != nil {
 		return err
 	}
-	_, err = d.askAfter(emptyViews(q.Tables), "CREATE OR REPLACE MACRO braid_macro"+macro.Signature()+" AS "+macro.Body(sql))
+	_, err = d.askAfter(emptyViews(q.Tables)+emptyRejects(q.Tables, sql), "CREATE OR REPLACE MACRO braid_macro"+macro.Signature()+" AS "+macro.Body(sql))
 	return err
 }
 

@@ -37,6 +37,8 @@ type PartitionQuestion struct {
 	StandIns []piece.Split
 	// Column, if set, leaves out the scans that do not read it.
 	Column string
+	// TrueRows leaves out all scans if the query reads only the table's rejected lines.
+	TrueRows bool
 	// Asked is for the partitions that the query asks for, and not for those that it may read. The answer then has a list for
 	// each filter that can be followed down to the table, and for each scan whose filter none of those says more exactly.
 	Asked bool
@@ -70,6 +72,9 @@ func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
 	partitionOf := func(s piece.Split) string { return s.Partition }
 	if len(scans) == 0 { // a program has no filter
 		return PartitionAnswer{slices.Concat(q.Partitions, rel.Each(q.StandIns, partitionOf))}
+	}
+	if q.TrueRows && !slices.ContainsFunc(plan.tables, func(t Table) bool { return t.hidesRejects && syntax.Fold(t.Name) == syntax.Fold(q.Table) }) {
+		return nil
 	}
 	scans = rel.Keep(scans, func(n *rel.Node) bool {
 		return q.Column == "" || slices.ContainsFunc(n.Out, func(c *rel.Column) bool { return syntax.Fold(c.Label) == syntax.Fold(q.Column) })

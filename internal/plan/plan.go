@@ -75,8 +75,9 @@ type Plan struct {
 	Lineage [][]Origin
 
 	// These are only in the child that made the plan.
-	scans []*rel.Node
-	tree  syntax.Node
+	scans  []*rel.Node
+	tree   syntax.Node
+	tables []Table
 }
 
 // An Origin is a column of one of a query's tables.
@@ -145,6 +146,10 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 		return nil, err
 	}
 	syntax.DropSchemas(tree, names)
+	shown := tables // as the SQL reads them
+	if tables, err = separateRejects(d.ask, tree, tables); err != nil {
+		return nil, err
+	}
 	if err := applyCutoffs(d.ask, tree, tables); err != nil {
 		return nil, err
 	}
@@ -157,10 +162,10 @@ func newBuilder(d *duck, q Query) (*builder, error) {
 	if err := syntax.CopyFoldedLists(d.ask, tree); err != nil {
 		return nil, err
 	}
-	if err := d.refuseUnstorableVariants(sql, tables, columns); err != nil {
+	if err := d.refuseUnstorableVariants(sql, shown, columns); err != nil {
 		return nil, err
 	}
-	if err := d.refuseWrongMidnights(sql, q.TimeZone, tables); err != nil {
+	if err := d.refuseWrongMidnights(sql, q.TimeZone, shown); err != nil {
 		return nil, err
 	}
 	if err := d.restoreCollations(tree, tables); err != nil {
@@ -203,7 +208,7 @@ func tableNames(tree syntax.Node) (names []string) {
 func find(names []string, all []Table) (tables []Table, err error) {
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(t Table) bool { return syntax.Fold(t.Name) == name })
-		if i < 0 || len(all[i].Columns) == 0 {
+		if i < 0 || len(all[i].shown()) == 0 {
 			return nil, &Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}
 		}
 		tables = append(tables, all[i])
@@ -215,7 +220,7 @@ func find(names []string, all []Table) (tables []Table, err error) {
 func emptyViews(tables []Table) string {
 	var script strings.Builder
 	for _, t := range tables {
-		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(sqltext.Name(t.Name), t.Columns))
+		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(sqltext.Name(t.Name), t.shown()))
 	}
 	return script.String()
 }
@@ -225,7 +230,7 @@ var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
 // describe has DuckDB bind the query as the user wrote it, over empty tables.
 // That gives the output's names and types, or DuckDB's own complaint.
 func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
-	rows, err := d.askAfter(emptyViews(tables), "DESCRIBE\n"+sql)
+	rows, err := d.askAfter(emptyViews(tables)+emptyRejects(tables, sql), "DESCRIBE\n"+sql)
 	if err != nil {
 		return nil, &Refusal{Reason: lineLabel.ReplaceAllStringFunc(err.Error(), func(label string) string {
 			line, _ := strconv.Atoi(label[len("LINE ") : len(label)-1])

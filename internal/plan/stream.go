@@ -17,8 +17,11 @@ import (
 // value as \n, \r, \t or \\. A table of one column keeps its tabs and backslashes, as its rows are lines.
 // The output has the columns key and value.
 func Stream(table Table, program piece.Program) *Plan {
-	fields := make([]string, len(table.Columns))
-	for i, c := range table.Columns {
+	fields, rows := make([]string, len(table.shown())), "input"
+	if piece.MayHaveRejects(table.Columns) {
+		rows += " WHERE " + isTrueRow
+	}
+	for i, c := range table.shown() {
 		field := sqltext.Name(c.Name) + "::VARCHAR"
 		if len(fields) > 1 {
 			field = fmt.Sprintf(`replace(replace(%s, '\', '\\'), chr(9), '\t')`, field)
@@ -27,7 +30,7 @@ func Stream(table Table, program piece.Program) *Plan {
 	}
 	side := piece.Side{
 		Scan:    &piece.Scan{Table: table.Name, Columns: table.Columns},
-		Map:     "SELECT concat_ws(chr(9), " + strings.Join(fields, ", ") + ") FROM input",
+		Map:     "SELECT concat_ws(chr(9), " + strings.Join(fields, ", ") + ") FROM " + rows,
 		Key:     []piece.KeyTerm{{Expr: "key"}},
 		Columns: kernel.ProgramColumns(),
 	}
@@ -40,7 +43,7 @@ func Stream(table Table, program piece.Program) *Plan {
 	for _, site := range table.Sites {
 		stage.Bytes += site.Bytes
 	}
-	all := rel.Each(table.Columns, func(c piece.Column) Origin { return lineage.NewOrigin(table.Name, c.Name) })
+	all := rel.Each(table.shown(), func(c piece.Column) Origin { return lineage.NewOrigin(table.Name, c.Name) })
 	slices.SortFunc(all, Origin.Compare)
 	return &Plan{Stages: []piece.Stage{stage}, Columns: stage.Columns, Lineage: slices.Repeat([][]Origin{all}, len(stage.Columns))}
 }

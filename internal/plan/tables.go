@@ -20,6 +20,8 @@ type Table struct {
 	Cutoff piece.Cutoff `json:",omitzero"`
 
 	numbered bool // its last column is piece.RowColumn
+	// separated says that the query's tree has been through separateRejects, and hidesRejects that it reads the true rows among some.
+	separated, hidesRejects bool
 }
 
 // SiteStats sum up a table's splits at one site. They guide choices and need

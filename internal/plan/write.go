@@ -53,7 +53,7 @@ func bindProbe(d *duck, q Query) (probed dml.Probed, _ error) {
 	if err != nil {
 		return probed, err
 	}
-	rows, err := d.askAfter(emptyViews(q.Tables), "DESCRIBE\n"+sql)
+	rows, err := d.askAfter(emptyViews(q.Tables)+emptyRejects(q.Tables, sql), "DESCRIBE\n"+sql)
 	for _, row := range rows {
 		probed.Columns, probed.Types = append(probed.Columns, row[0]), append(probed.Types, row[1])
 	}

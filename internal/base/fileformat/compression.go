@@ -76,7 +76,8 @@ func Decompress(path string, file io.Reader) (text io.Reader, compressed bool, e
 	const bufferBytes = 64 << 10
 	stored, ext := bufio.NewReaderSize(&lastingErrors{from: file}, bufferBytes), strings.ToLower(filepath.Ext(path))
 	for suffix, c := range compressions {
-		if ext == suffix || ext == "" && beginsWith(stored, c.signature) {
+		// A name may hide a compression, as in what `gsutil cp -Z` stores. No text begins with one of these signatures, but for bzip2's.
+		if ext == suffix || compressions[ext].open == nil && (ext == "" || suffix != ".bz2") && beginsWith(stored, c.signature) {
 			if _, err := stored.Peek(1); err != nil { // even no text at all takes some bytes
 				return nil, true, cutShort(err)
 			}

@@ -23,6 +23,17 @@ type Summary struct {
 	Stats []piece.Stats `cbor:"Stats"`
 	// Values has, for each partition with a name, the bounds of the columns in that name.
 	Values map[string][]piece.Stats `cbor:"Values"`
+	// Rejected counts, by partition, the rows that are rejected lines.
+	Rejected map[string]int64 `cbor:"420,keyasint,omitempty"`
+}
+
+func (s *Summary) addRejected(partition string, lines int64) {
+	if lines == 0 {
+		return
+	} else if s.Rejected == nil {
+		s.Rejected = map[string]int64{}
+	}
+	s.Rejected[partition] += lines
 }
 
 func rowsOf(splits []piece.Split) (rows int64) {
@@ -36,6 +47,7 @@ func summarize(columns []piece.Column, splits []piece.Split) Summary {
 	sum := Summary{Rows: rowsOf(splits), Stats: Merge(columns, splits), Values: map[string][]piece.Stats{}}
 	byPartition := map[string][]piece.Split{}
 	for _, s := range splits {
+		sum.addRejected(s.Partition, s.Rejected())
 		if s.Partition != "" && s.Rows > 0 {
 			byPartition[s.Partition] = append(byPartition[s.Partition], s)
 		}
@@ -59,6 +71,9 @@ func mergeSummaries(columns []piece.Column, parts []Summary) Summary {
 	var standIns []piece.Split
 	for _, part := range parts {
 		sum.Rows, standIns = sum.Rows+part.Rows, append(standIns, piece.Split{Rows: part.Rows, Stats: part.Stats})
+		for name, lines := range part.Rejected {
+			sum.addRejected(name, lines)
+		}
 		for name, values := range part.Values {
 			if before, seen := sum.Values[name]; seen { // only what all its pages agree on is known
 				values = slices.DeleteFunc(slices.Clone(values), func(v piece.Stats) bool {

@@ -19,6 +19,7 @@ const usualDelimiters = ",\t;|"
 type csvFile struct {
 	*lines
 	doubts
+	habits
 	options       Options
 	otherEnd      byte  // CR or LF, whichever does not end this file's lines
 	first         int64 // the line of the header, or else of the first row
@@ -31,7 +32,7 @@ type csvFile struct {
 	unsure bool
 	// header has the header's fields in the form of sorted.
 	header  []string
-	pending []byte // the first line, if it is a row
+	pending []byte // a line that has been read ahead, and begins the next row
 
 	// These are of the row last read.
 	rows   int64    // its number, from 1
@@ -105,16 +106,21 @@ func (f *csvFile) findDelimiter(line []byte) error {
 func (f *csvFile) readHeader(line []byte, o Options) error {
 	const rename = "remove any title above the header, correct the header, or replace it with --header --columns NAME,NAME,..."
 	f.nulls = []string{"\x00"} // no name is NULL
+	f.findSpacing(line)
 	if err := f.split(line); err != nil {
 		return err
 	}
+	if last := len(f.fields) - 1; last > 0 && len(trim(f.fields[last])) == 0 && len(trim(f.fields[last-1])) > 0 && len(o.Columns) <= last {
+		f.fields, f.trailing = f.fields[:last], true
+	}
+	f.trimmedText = false
 	f.header, f.nulls, f.hashHeader = sorted(f.fields), o.Nulls, bytes.HasPrefix(f.fields[0], []byte("#"))
 	if err := f.doubtHeader(); err != nil {
 		return err
 	} else if len(o.Columns) > 0 {
 		return f.checkCount()
 	}
-	if i := bytes.IndexAny(line, usualDelimiters); i >= 0 && len(f.fields) == 1 && line[0] != f.quote {
+	if i := bytes.IndexAny(line, usualDelimiters); i >= 0 && len(f.fields) == 1 && line[0] != f.quote && !f.trailing {
 		return f.errorAt(f.first, "it has %q but no %q, so the file would have one column; correct or leave out --delimiter, or name that one column with --header --columns NAME", line[i], f.delimiter)
 	}
 	for _, field := range f.fields {
@@ -149,36 +155,52 @@ func sorted(fields [][]byte) (names []string) {
 	return names
 }
 
-// read reads a row, or gives io.EOF.
-func (f *csvFile) read() (err error) {
-	line := f.pending
-	if f.pending = nil; line == nil {
-		if line, err = f.nextLine(); err == io.EOF {
-			return cmp.Or(f.doubtEnd(), err)
-		} else if err != nil {
-			return err
-		}
+// read reads a row, or gives io.EOF or a Rejected.
+func (f *csvFile) read() error {
+	line, err := f.rowLine()
+	if f.began = f.number; err == io.EOF {
+		return cmp.Or(f.doubtEnd(), err)
+	} else if err == nil {
+		f.rows++
+		err = f.parse(line)
 	}
-	f.rows++
-	isBare := len(f.names) > 1 && len(withoutEnd(line)) == (len(f.names)-1)*len(f.delimiter)
+	if err != nil {
+		return f.setAside(err, f.began, nil)
+	}
+	return nil
+}
+
+// parse finds the fields of the row that begins with the line, and checks them.
+func (f *csvFile) parse(line []byte) error {
 	if err := f.split(line); err != nil {
+		return err
+	} else if err := f.dropTrailing(); err != nil {
 		return err
 	}
 	if f.repeatsHeader() {
 		if f.began == f.first {
 			return f.errorAt(f.first, "it is a header, which --columns says that the file lacks; leave out that flag, or add --header")
 		}
-		return f.errorAt(f.began, "it repeats the header, as when files are joined end to end; remove it, or load them as separate files")
+		err := f.errorAt(f.began, "it repeats the header, as when files are joined end to end; remove it, or load them as separate files")
+		if slices.EqualFunc(f.fields, f.written, func(field []byte, name string) bool { return string(trim(field)) == name }) {
+			return spoils(oneRow, err) // in another order, the rows below it would be misread
+		}
+		return err
 	}
 	if f.began == f.first {
 		if name := f.ownName(); name != "" {
 			return f.errorAt(f.first, "it has %q where --columns has that name, and no number or date, so it seems to be a header; add --header or, if it is a row, give that column another name", name)
 		}
 	}
-	if err := f.checkCount(); err != nil || f.options.TrustRows {
-		return err
+	switch err := f.checkCount(); {
+	case err != nil:
+		return spoils(oneRow, err)
+	case f.trimmedText:
+		return f.errorAt(f.began, "a space follows each delimiter, and --trust-rows may mean that text keeps it; add --delimiter %q if so, or else --delimiter %q", f.delimiter, string(f.delimiter)+" ")
+	case f.options.Trusts():
+		return nil
 	}
-	return f.doubtRow(isBare && f.number == f.began)
+	return f.doubtRow()
 }
 
 // ownName finds a field that is its column's name, in a row of nothing but text. That is a header of which --columns renames the rest.
@@ -202,6 +224,8 @@ func (f *csvFile) repeatsHeader() bool {
 
 func (f *csvFile) checkCount() error {
 	switch have, want := len(f.fields), len(f.names); {
+	case have == want+1 && f.rows == 1 && f.fields[want] == nil:
+		return f.errorAt(f.began, "it has %d fields where %d columns are named, and ends with %q; if every row does, end the header with that too, or name one more column with --columns; if not, put quotes around a value that has it", have, want, f.delimiter)
 	case have > want:
 		return f.errorAt(f.began, "it has %d fields where %d columns are named; put quotes around a value that has %q in it, or correct the file%s", have, want, f.delimiter, f.orComment())
 	case have < want:
@@ -224,6 +248,7 @@ func (f *csvFile) split(line []byte) (err error) {
 	}
 	// The next line will overwrite this one, so fields are copied. If text moves as it grows, the old array keeps the earlier ones.
 	for more := true; more; {
+		line = f.withoutSpacing(line)
 		start, quoted := len(f.text), len(line) > 0 && line[0] == f.quote
 		if quoted {
 			if line, err = f.unquote(line[1:]); err != nil {
@@ -237,11 +262,11 @@ func (f *csvFile) split(line []byte) (err error) {
 		}
 		switch {
 		case quoted && len(bare) > 0 && f.number > f.began:
-			return f.errorAt(f.began, "a quote opens here, and the next one, on line %d, does not end a field; close it, or add --quote none if quotes are plain text", f.number)
+			return spoils(oneLine, f.errorAt(f.began, "a quote opens here, and the next one, on line %d, does not end a field; close it, or add --quote none if quotes are plain text", f.number))
 		case quoted && len(bare) > 0:
-			return f.errorAt(f.began, `%.20q follows a closing quote; double each quote inside a field, or add --escape '\' if that is how they are written`, bare)
+			return spoils(oneLine, f.errorAt(f.began, `%.20q follows a closing quote; double each quote inside a field, or add --escape '\' if that is how they are written`, bare))
 		case bytes.IndexByte(bare, f.quote) >= 0:
-			return f.errorAt(f.number, "%.40q has a quote but does not begin with one; enclose the field and double the quote, or add --quote none if quotes are plain text", bare)
+			return spoils(oneLine, f.errorAt(f.number, "%.40q has a quote but does not begin with one; enclose the field and double the quote, or add --quote none if quotes are plain text", bare))
 		}
 		if err := f.checkBare(bare); err != nil {
 			return err
@@ -293,7 +318,7 @@ func (f *csvFile) unquote(line []byte) (rest []byte, err error) {
 		case i < 0:
 			f.text = append(f.text, line...)
 			if line, err = f.next(); err == io.EOF || len(f.text) > maxRowBytes {
-				return nil, f.errorAt(opened, "a quote opens here and is never closed; close it, or add --quote none if quotes are plain text")
+				return nil, spoils(oneLine, f.errorAt(opened, "a quote opens here and is never closed; close it, or add --quote none if quotes are plain text"))
 			} else if err != nil {
 				return nil, err
 			}
@@ -309,6 +334,9 @@ func (f *csvFile) unquote(line []byte) (rest []byte, err error) {
 }
 
 func (f *csvFile) add(field []byte, quoted bool) {
+	if f.spaced && !quoted {
+		field = f.withoutSpacing(field)
+	}
 	null := len(f.nulls) == 0 && len(field) == 0
 	for _, text := range f.nulls {
 		null = null || !quoted && text == string(field)

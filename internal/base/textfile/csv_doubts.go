@@ -21,17 +21,16 @@ const OrTrust = "; if it is meant as it is written, add --trust-rows"
 type doubts struct {
 	written []string // the header's own names, which --columns may replace
 	padded  []int    // the columns whose names have spaces around them
-	// emptyFrom is the first of the rows of bare delimiters with which the file has ended so far, or 0.
-	emptyFrom int64
 	// total has the last row's fields, if its label is a word for a sum.
-	total []string
+	total   []string
+	totalAt int64
 	// backslashAt is the first line with \\ inside quotes, or 0. isStandard says that some field shows the escape to be the quote.
 	backslashAt int64
 	isStandard  bool
 }
 
 func (f *csvFile) doubtAt(line int64, format string, args ...any) error {
-	if f.options.TrustRows {
+	if f.options.Trusts() {
 		return nil
 	}
 	return f.errorAt(line, format+OrTrust, args...)
@@ -54,12 +53,7 @@ func (f *csvFile) doubtHeader() error {
 }
 
 // doubtRow looks at a row that has the right number of fields. Every row comes here, so most must pass without making garbage.
-func (f *csvFile) doubtRow(isBare bool) error {
-	if !isBare {
-		f.emptyFrom = 0
-	} else if f.emptyFrom == 0 {
-		f.emptyFrom = f.began
-	}
+func (f *csvFile) doubtRow() error {
 	f.noteTotal()
 	switch {
 	case f.number > f.began && f.joinsRows():
@@ -82,18 +76,16 @@ func (f *csvFile) doubtRow(isBare bool) error {
 // doubtEnd looks at what only the whole file shows.
 func (f *csvFile) doubtEnd() error {
 	switch {
-	case f.emptyFrom > 0:
-		return f.doubtAt(f.emptyFrom, "the file ends with nothing but delimiters, as a spreadsheet saves its empty rows, and those would count as rows of NULLs; remove them")
 	case f.backslashAt > 0 && !f.isStandard:
 		return f.doubtAt(f.backslashAt, `it has \\ inside quotes, which is how Spark writes one backslash; add --escape '\' if so`)
-	case f.total == nil || f.options.TrustRows:
+	case f.total == nil || f.options.Trusts():
 		return nil
 	}
 	column, err := f.summedColumn()
 	if column == "" {
 		return err
 	}
-	return f.doubtAt(f.began, "it looks like a row of totals, since column %q has the sum of the rows above; remove it, or pass over it with --comment", column)
+	return f.doubtAt(f.totalAt, "it looks like a row of totals, since column %q has the sum of the rows above; remove it, or pass over it with --comment", column)
 }
 
 func isValue(field []byte) bool { return kindOf(field)&^(text|blank) != 0 || isNumber(trim(field)) }
@@ -166,7 +158,7 @@ func (f *csvFile) noteEscapes(field []byte) {
 var totalLabel = regexp.MustCompile(`(?i)^(grand total|total[es]?|totaal|sum|summe|suma|somme|gesamt|gesamtergebnis) ?:?$`)
 
 func (f *csvFile) noteTotal() {
-	f.total = nil
+	f.total, f.totalAt = nil, f.began
 	i := slices.IndexFunc(f.fields, func(field []byte) bool { return len(field) > 0 })
 	if i < 0 || strings.IndexByte("TtSsGg", f.fields[i][0]) < 0 || !totalLabel.Match(f.fields[i]) {
 		return
@@ -190,7 +182,9 @@ func (f *csvFile) summedColumn() (string, error) {
 	}
 	sums := make([]float64, len(f.total))
 	for again.rows < f.rows-1 {
-		if err := again.read(); err == io.EOF || err == nil && len(again.fields) != len(sums) {
+		if err := again.read(); isRejected(err) {
+			continue
+		} else if err == io.EOF || err == nil && len(again.fields) != len(sums) {
 			return "", f.errorAt(again.number, "the file has changed while it was read; load it once it is complete")
 		} else if err != nil {
 			return "", err

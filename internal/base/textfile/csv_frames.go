@@ -45,6 +45,7 @@ func (f *csvFile) findLineEnd() {
 // nextLine gives the next line that begins the header or a row.
 func (f *csvFile) nextLine() ([]byte, error) {
 	for {
+		f.beginRow()
 		line, err := f.next()
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package textfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,32 +21,67 @@ type jsonFile struct {
 	began    int64  // the first line of the last row
 	// usual, if set, is offered each row first, and reports whether it has read it.
 	usual func(line []byte) bool
+	// vets says that a row is decoded only if it is well formed, since half of one would leave its keys and types behind.
+	vets bool
+	// hasNotFinite says that the row in hand is decoded with numbers in the place of NaN and Infinity.
+	hasNotFinite bool
 }
 
-// read finds the next row, and has object consume it from the decoder. At the file's end it gives io.EOF.
+// read finds the next row, and has object consume it from the decoder. It gives a Rejected for a bad one, and io.EOF at the file's end.
 func (f *jsonFile) read(object func() error) error {
 	beginsLine, err := f.seekRow()
-	if f.began = f.number; err != nil {
-		return err
+	if f.began, f.hasNotFinite = f.number, false; err != nil {
+		return f.reject(err)
 	}
 	// Most lines are one whole object, and need no search for its end. If this one is not, its last brace at least cuts no number short.
-	if beginsLine && bytes.HasSuffix(withoutEnd(f.rest), []byte("}")) {
-		if rest, err := f.decode(f.rest, object); !errors.Is(err, io.ErrUnexpectedEOF) {
+	if beginsLine && bytes.HasSuffix(withoutEnd(f.rest), []byte("}")) && (!f.vets || jsontext.Value(f.rest).IsValid()) {
+		if rest, err := f.decode(f.rest, object); err == nil || !errors.Is(err, io.ErrUnexpectedEOF) && !f.isOn && !mayHaveNotFinite(f.rest) {
 			f.rest = rest
 			return f.explain(err)
 		}
 	}
 	text, err := f.gather()
 	if err != nil {
+		return f.reject(err)
+	}
+	text = f.decodable(text)
+	if f.isOn && !jsontext.Value(text).IsValid() {
+		f.decoder.Reset(bytes.NewBuffer(text))
+		return f.reject(spoils(oneLine, f.explain(cmp.Or(f.decoder.SkipValue(), io.ErrUnexpectedEOF))))
+	}
+	if _, err = f.decode(text, object); err == nil || f.vets {
+		return f.explain(err)
+	}
+	return f.reject(spoils(oneValue, f.explain(err)))
+}
+
+// decodable gives an object, or the start of one, as the decoder can read it.
+func (f *jsonFile) decodable(text []byte) []byte {
+	if mayHaveNotFinite(text) {
+		text, f.hasNotFinite = withNumbersForWords(text)
+	}
+	return text
+}
+
+// reject sets a malformed row aside only if it should have been a line by itself. The pieces of an array or of an indented object could pass for rows.
+func (f *jsonFile) reject(err error) error {
+	bad, ok := err.(*Error)
+	if !ok || !f.isOn {
+		return err
+	} else if bad.reach != oneLine {
+		return f.setAside(err, f.began, f.gathered)
+	}
+	first, rest, _ := bytes.Cut(f.kept, []byte("\n"))
+	if isIndented := string(bytes.TrimSpace(first)) == "{" && len(rest) > 0 && rest[0] != '{'; isIndented || f.place > afterObject {
 		return err
 	}
-	_, err = f.decode(text, object)
-	return f.explain(err)
+	f.rest = nil
+	return f.setAside(err, f.began, nil)
 }
 
 // decode reads the object with which the text begins, and gives what follows it.
 func (f *jsonFile) decode(text []byte, object func() error) (rest []byte, err error) {
-	if f.usual != nil && f.usual(text) {
+	if f.usual != nil && !f.hasNotFinite && f.usual(text) {
 		return nil, nil
 	}
 	f.line = *bytes.NewBuffer(text)
@@ -96,7 +132,7 @@ func (f *jsonFile) scalar() ([]byte, error) {
 	raw, err := f.decoder.ReadValue()
 	switch {
 	case err != nil || raw[0] != '"':
-		return raw, err
+		return f.asWritten(raw), err
 	case bytes.IndexByte(raw, '\\') < 0:
 		return raw[1 : len(raw)-1], nil
 	}

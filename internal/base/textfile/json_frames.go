@@ -5,7 +5,10 @@ package textfile
 
 import (
 	"bytes"
+	"errors"
 	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A jsonPlace is where the reader stands among the rows.
@@ -34,6 +37,7 @@ var jsonGrammar = [...][256]jsonPlace{
 func (f *jsonFile) seekRow() (beginsLine bool, err error) {
 	for ; ; f.rest = f.rest[1:] {
 		if beginsLine = len(f.rest) == 0; beginsLine {
+			f.beginRow()
 			if f.rest, err = f.next(); err == io.EOF && afterOpening <= f.place && f.place < afterArray {
 				return false, f.errorAt(f.number, "the file ends before its array of rows does; load it once it is whole")
 			} else if err != nil {
@@ -44,12 +48,25 @@ func (f *jsonFile) seekRow() (beginsLine bool, err error) {
 		if mark == ' ' || mark == '\t' || mark == '\r' || mark == '\n' {
 			continue
 		}
-		if f.place = jsonGrammar[f.place][mark]; f.place == 0 {
-			return false, f.errorAt(f.number, "%.20q is out of place; the rows must be JSON objects, one after another or in an array", bytes.TrimSpace(f.rest))
-		} else if mark == '{' {
+		next := jsonGrammar[f.place][mark]
+		if next == 0 || f.place == atStart && mark == '[' && f.isOn && !opensRows(f.rest[1:]) {
+			return false, spoils(oneLine, f.errorAt(f.number, "%.20q is out of place; the rows must be JSON objects, one after another or in an array", bytes.TrimSpace(f.rest)))
+		} else if f.place = next; mark == '{' {
 			return beginsLine, nil
 		}
 	}
+}
+
+// opensRows is given what follows a bracket on its line. It is false for a line such as "[INFO] started".
+func opensRows(rest []byte) bool {
+	rest = bytes.TrimSpace(rest)
+	return len(rest) == 0 || rest[0] == '{' || rest[0] == ']'
+}
+
+// isBroken reports whether the start of an object has an error, whatever follows it.
+func (f *jsonFile) isBroken(start []byte) bool {
+	err := jsontext.NewDecoder(bytes.NewBuffer(f.decodable(start))).SkipValue()
+	return !errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // gather consumes the object that comes next. If that has no end, it gives what there is, so that the decoder can say what is wrong.
@@ -58,6 +75,10 @@ func (f *jsonFile) gather() (object []byte, err error) {
 	for f.gathered = f.gathered[:0]; ; {
 		n, ended := scanner.Scan(f.rest)
 		if f.gathered, f.rest = append(f.gathered, f.rest[:n]...), f.rest[n:]; ended || len(f.gathered) > maxRowBytes {
+			return f.gathered, nil
+		}
+		// A line that was cut never ends its object. Two whole lines after it show that, and the search for its end can stop.
+		if more := f.number - f.began; f.isOn && !f.midLine && more >= 2 && more&(more-1) == 0 && f.isBroken(f.gathered) {
 			return f.gathered, nil
 		}
 		if f.rest, err = f.next(); err == io.EOF {

@@ -3,6 +3,7 @@ package textfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,12 +33,15 @@ type Error struct {
 	Path string
 	Line int64 // from 1
 	What string
+
+	reach reach
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s: line %d: %s", e.Path, e.Line, e.What) }
 
 // lines gives a file's lines as valid UTF-8.
 type lines struct {
+	transcript
 	path    string
 	format  fileformat.Format
 	number  int64 // of the line last given
@@ -52,7 +56,7 @@ type lines struct {
 	// ASCII must also not be UTF-8, which such text almost never is by chance. Then isProven is set.
 	single   *charmap.Charmap
 	isProven bool
-	trusted  bool   // by Options.TrustRows
+	trusted  bool   // by Options.Trusts
 	wide     []byte // the line, decoded by single
 }
 
@@ -68,7 +72,8 @@ func openLines(path string, options Options) (*lines, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &lines{path: path, format: format, end: '\n', trusted: options.TrustRows, inPieces: format == fileformat.JSON, close: func() { file.Close() }}
+	l := &lines{path: path, format: format, end: '\n', trusted: options.Trusts(), inPieces: format == fileformat.JSON, close: func() { file.Close() }}
+	l.isOn = options.Quarantines()
 	if err := l.start(file, options); err != nil {
 		l.close()
 		return nil, err
@@ -105,7 +110,7 @@ func (l *lines) start(file *readsum.File, options Options) error {
 }
 
 func (l *lines) errorAt(line int64, format string, args ...any) error {
-	return &Error{l.path, line, fmt.Sprintf(format, args...)}
+	return &Error{Path: l.path, Line: line, What: fmt.Sprintf(format, args...)}
 }
 
 func (l *lines) isUTF8(line int64) error {
@@ -119,16 +124,22 @@ func (l *lines) unreadable(err error) error {
 	return l.errorAt(l.number+1, "the file is cut short, damaged, or not compressed as its name says (%v); load it once it is whole", err)
 }
 
-// next gives a line with its line end, if it has one, or io.EOF. The bytes are good until the next call.
-func (l *lines) next() ([]byte, error) {
-	line, err := l.from.ReadSlice(l.end)
-	isFull, begins := errors.Is(err, bufio.ErrBufferFull), !l.midLine
+// fetch gives the next line or piece as the file has it, and reports whether that begins a line.
+func (l *lines) fetch() (line []byte, begins bool, err error) {
+	begins = !l.midLine
+	if len(l.again) > 0 {
+		end := cmp.Or(bytes.IndexByte(l.again, l.end)+1, len(l.again))
+		line, l.again = l.again[:end], l.again[end:]
+	} else {
+		line, err = l.from.ReadSlice(l.end)
+	}
+	isFull := errors.Is(err, bufio.ErrBufferFull)
 	if l.midLine = isFull && l.inPieces; l.midLine {
 		line, err = l.withWholeCharacter(line)
 	} else if isFull {
 		for l.long = append(l.long[:0], line...); errors.Is(err, bufio.ErrBufferFull); l.long = append(l.long, line...) {
 			if len(l.long) > maxRowBytes {
-				return nil, l.errorAt(l.number+1, "it is longer than %d MiB; each row must have a line of its own", maxRowBytes>>20)
+				return nil, false, l.errorAt(l.number+1, "it is longer than %d MiB; each row must have a line of its own", maxRowBytes>>20)
 			}
 			line, err = l.from.ReadSlice(l.end)
 		}
@@ -136,12 +147,24 @@ func (l *lines) next() ([]byte, error) {
 	}
 	switch {
 	case err != nil && err != io.EOF:
-		return nil, l.unreadable(err)
+		return nil, false, l.unreadable(err)
 	case len(line) == 0:
-		return nil, io.EOF
+		return nil, false, io.EOF
 	}
 	if begins {
 		l.number++
+	}
+	if l.isOn {
+		l.keep(line)
+	}
+	return line, begins, nil
+}
+
+// next gives a line with its line end, if it has one, or io.EOF. The bytes are good until the next call.
+func (l *lines) next() ([]byte, error) {
+	line, begins, err := l.fetch()
+	if err != nil {
+		return nil, err
 	}
 	if l.single != nil && slices.ContainsFunc(line, func(c byte) bool { return c >= utf8.RuneSelf }) {
 		if !l.isProven && utf8.Valid(line) {
@@ -157,11 +180,11 @@ func (l *lines) next() ([]byte, error) {
 	}
 	switch {
 	case bytes.IndexByte(line, 0) >= 0:
-		return nil, l.errorAt(l.number, "it has a zero byte, so the file is damaged or is not UTF-8; if it is UTF-16, add --encoding utf-16le")
+		return nil, spoils(oneLine, l.errorAt(l.number, "it has a zero byte, so the file is damaged or is not UTF-8; if it is UTF-16, add --encoding utf-16le"))
 	case !utf8.Valid(line):
-		return nil, l.errorAt(l.number, "it is not UTF-8; name the file's encoding, as in --encoding windows-1252")
+		return nil, spoils(oneLine, l.errorAt(l.number, "it is not UTF-8; name the file's encoding, as in --encoding windows-1252"))
 	case l.decoded != "" && bytes.ContainsRune(line, utf8.RuneError): // which a decoder puts for bytes that it does not know
-		return nil, l.errorAt(l.number, "it is not valid %s; name the file's true encoding with --encoding", l.decoded)
+		return nil, spoils(oneLine, l.errorAt(l.number, "it is not valid %s; name the file's true encoding with --encoding", l.decoded))
 	case begins && l.number > 1 && bytes.HasPrefix(line, utf8Mark):
 		return nil, l.errorAt(l.number, "it begins with a byte order mark, as when files are joined end to end; load them as separate files")
 	}

@@ -1,8 +1,8 @@
 // Package textfile reads a user's CSV and JSON files, and guesses nothing.
 //
 // It makes two promises. Every line of a file that it accepts is the header, a row or a part of one, but for blank
-// lines, a sep= line and comments. And every value that it passes on can be cast to its column's type without being rounded or cut.
-// All else is an Error with the file's name and the line's number.
+// lines, a sep= line, comments and empty rows at its end. And every value that it passes on can be cast to its column's type without being rounded or cut.
+// All else is an Error with the file's name and the line's number or, if the user allows that, a Rejected.
 //
 // Infer finds the Shape of a file's values, from which the columns' types are chosen. Then Open gives the rows as text for
 // DuckDB to cast, and checks each value against the type that was chosen, which may be the table's and not the file's. So
@@ -53,8 +53,17 @@ type Options struct {
 	Exclude []string `cbor:"271,keyasint,omitempty" json:",omitempty"`
 	// Comment begins the lines of a CSV file that are passed over.
 	Comment string `cbor:"272,keyasint,omitempty" json:",omitempty"`
-	// TrustRows accepts files that are valid, but look as if they were meant otherwise. It changes no file's rows, and so String leaves it out.
+
+	// String leaves out the rest, so that they can be added to a command that also finds loaded files.
+
+	// TrustRows accepts files that are valid, but look as if they were meant otherwise. It also keeps a CSV file's last rows if they are empty.
 	TrustRows bool `cbor:"273,keyasint,omitempty" json:",omitempty"`
+	// MaxRejects, if set, is how many of each file's rows may be bad and set aside, such as "10" or "0.01%".
+	MaxRejects string `cbor:"420,keyasint,omitempty" json:",omitempty"`
+	// SkipDuplicates passes over a file that has the bytes of another in its partition.
+	SkipDuplicates bool `cbor:"421,keyasint,omitempty" json:",omitempty"`
+	// Accepted says that the files were loaded before, perhaps by a release with fewer doubts.
+	Accepted bool `cbor:"422,keyasint,omitempty" json:",omitempty"`
 }
 
 // Excludes reports whether the name of one file or folder matches a pattern of Exclude.
@@ -70,6 +79,9 @@ func (o Options) OfEachFile() Options {
 	o.Exclude = nil
 	return o
 }
+
+// Trusts reports whether a file that is only in doubt is read.
+func (o Options) Trusts() bool { return o.TrustRows || o.Accepted }
 
 const noQuote = "none"
 
@@ -144,6 +156,9 @@ func (o Options) Check() error {
 		if _, err := path.Match(pattern, ""); err != nil || pattern == "" || strings.Contains(pattern, "/") {
 			return fmt.Errorf("--exclude takes a pattern for the name of one file or folder, such as '*.tmp', without a slash; not %q", pattern)
 		}
+	}
+	if _, err := o.mostRejected(0); o.Quarantines() && err != nil {
+		return err
 	}
 	_, _, err := o.charset()
 	return cmp.Or(err, fileformat.CheckFlag(o.Format))

@@ -19,9 +19,11 @@ type Value struct {
 
 // Rows are a file's rows.
 type Rows struct {
-	row    target // has the columns as its fields
-	values []Value
-	lines  *lines
+	row     target // has the columns as its fields
+	values  []Value
+	lines   *lines
+	options Options
+	quota   quota
 
 	csv    *csvFile
 	places []int // of the CSV file's fields among the columns
@@ -62,7 +64,7 @@ func Open(path string, options Options, columns []Column, extent Extent) (*Rows,
 	if err != nil {
 		return nil, err
 	}
-	r := &Rows{row: target{spelled: "the table's columns"}, values: make([]Value, len(columns)), lines: l}
+	r := &Rows{row: target{spelled: "the table's columns"}, values: make([]Value, len(columns)), lines: l, options: options}
 	for _, column := range columns {
 		field := newTarget(column, column.Name, column.Type, options.DateFormats)
 		if r.row.addField(field); column.Parses(options) {
@@ -100,9 +102,11 @@ func (r *Rows) placeFields(options Options) (err error) {
 func (r *Rows) Close() { r.lines.close() }
 
 // Next gives a row, with a value for each column, and the line on which it begins. The values are good
-// until the next call. After the last row it gives io.EOF.
+// until the next call. In the place of a bad row it may give a Rejected, and after the last row it gives io.EOF.
 func (r *Rows) Next() (values []Value, line int64, err error) {
-	values, line, err = r.read()
+	if values, line, err = r.read(); r.lines.isOn {
+		err = r.quota.count(r.lines, r.options, err)
+	}
 	if r.sample != nil {
 		if r.sample.rows++; err == io.EOF && r.sample.missed != "" {
 			err = r.lines.errorAt(r.lines.number, "the first rows did not show the type of column %q; load it again", r.sample.missed)
@@ -112,6 +116,7 @@ func (r *Rows) Next() (values []Value, line int64, err error) {
 }
 
 func (r *Rows) read() (values []Value, line int64, err error) {
+	r.lines.doubtsTypes = r.sample != nil && !Sample.covers(r.sample.rows)
 	if r.json != nil {
 		err = r.json.read(r.object)
 		return r.values, r.json.began, err
@@ -143,7 +148,7 @@ func (r *Rows) read() (values []Value, line int64, err error) {
 		default:
 			r.values[i].Text, err = column.check(field)
 			if err = cmp.Or(err, column.checkKind(k, field)); err != nil {
-				return nil, 0, r.lines.errorAt(r.csv.began, "%v", err)
+				return nil, 0, r.lines.setAside(spoils(oneValue, r.lines.errorAt(r.csv.began, "%v", err)), r.csv.began, nil)
 			}
 		}
 	}

@@ -92,7 +92,10 @@ func (s *Shape) inferCSV(l *lines, options Options, extent Extent) error {
 	var firstRow int64
 	var captions []*Shape // the columns that have text in a first row of only words, which counts last
 	for extent.covers(f.rows) {
-		if err = f.read(); err != nil {
+		if err = f.read(); isRejected(err) {
+			err = nil
+			continue
+		} else if err != nil {
 			break
 		}
 		isWords := f.rows == 1 && len(f.fields) > 1 && !slices.ContainsFunc(f.fields, isValue)
@@ -114,19 +117,24 @@ func (s *Shape) inferCSV(l *lines, options Options, extent Extent) error {
 		}
 		column.Kinds |= text
 	}
+	s.head.EmptyFrom = f.emptyFrom
 	return err
 }
 
-// A Head is what the first lines of a CSV file show, for comparing with the table and with other files.
+// A Head is what the first lines of a file show, for comparing with the table and with other files.
 type Head struct {
 	// Replaced has the header's own names in lower case, if --columns replaces them.
 	Replaced []string
 	// Captioned names the columns that have numbers or dates below a first row of nothing but words, such as units. Line is that row's.
 	Captioned []string
 	Line      int64
+	// EmptyFrom is the line of the first of the empty rows with which the file ends, if the extent reaches those.
+	EmptyFrom int64
+	// HasRejects is set for JSON, whose lines may all be bad, so that the file shows no column.
+	HasRejects bool
 }
 
-// Head is empty unless Infer has given this shape for a CSV file.
+// Head is empty unless Infer has given this shape.
 func (s *Shape) Head() Head { return s.head }
 
 func (s *Shape) refine(formats dateFormats, k kind, b []byte) kind {
@@ -159,11 +167,14 @@ func isLikelyDate(iso string) bool {
 }
 
 func (s *Shape) inferJSON(l *lines, options Options, extent Extent) error {
-	f := jsonShaper{jsonFile: &jsonFile{lines: l, place: atStart}, formats: options.DateFormats}
+	f := jsonShaper{jsonFile: &jsonFile{lines: l, place: atStart, vets: l.isOn}, formats: options.DateFormats}
 	row := func() error { return f.object(s, 0) }
 	for rows := int64(0); extent.covers(rows) || len(s.Fields) == 0; rows++ { // without columns, the file would be taken for empty
 		err := f.read(row)
-		if err == io.EOF && s.Kinds != 0 && len(s.Fields) == 0 {
+		if isRejected(err) {
+			s.head.HasRejects = true
+			continue
+		} else if err == io.EOF && s.Kinds != 0 && len(s.Fields) == 0 {
 			return l.errorAt(1, "no object in the file has a key, so its rows have no columns; leave it out")
 		} else if err != nil {
 			return err

@@ -283,6 +283,7 @@ func (r *jsonReader) value(t *target, within bool) error {
 		return r.collection(nil, t, '[', ']')
 	case next == 'n', t.family == jsonFamily:
 		raw, err := r.decoder.ReadValue()
+		raw = r.asWritten(raw)
 		r.out = append(r.out, raw...)
 		// DuckDB keeps a JSON column's text, but parses and prints the JSON within a nested type.
 		if n, ok := parseNumber(raw); ok && within && n.isReal && !t.column.Declared && !n.fitsDouble() {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/twmb/avro"
 	"github.com/twmb/avro/ocf"
@@ -22,6 +23,8 @@ const blockBytes = 4 << 20
 // A File is read once, from its start.
 type File struct {
 	Columns []piece.Column
+	// Wide names the columns that have decimals of over 38 digits. Those are given as text.
+	Wide []string
 	// Notes are the metadata in its header.
 	Notes map[string][]byte
 
@@ -29,21 +32,32 @@ type File struct {
 	records *ocf.Reader
 	fields  []field
 	rows    int64
+	// needsNames is as in definitions.
+	needsNames bool
 }
 
 // Open reads a file's header. The caller must call Close.
-func Open(path string) (_ *File, err error) {
-	f := new(File)
+func Open(path string) (*File, error) {
+	f, err := open(path, asStored())
+	if err != nil || !f.needsNames {
+		return f, err
+	}
+	f.Close()
+	return open(path, slices.Concat(withNames(), asStored()))
+}
+
+func open(path string, options []avro.SchemaOpt) (_ *File, err error) {
+	f, types := new(File), definitions{named: map[string]*sqlType{}}
 	if f.stored, err = readsum.Open(path); err != nil {
 		return nil, err
 	}
-	if f.records, err = ocf.NewReader(f.stored, ocf.WithSchemaOpts(asStored()...)); err != nil {
+	if f.records, err = ocf.NewReader(f.stored, ocf.WithSchemaOpts(options...)); err != nil {
 		return nil, errors.Join(fmt.Errorf("its Avro header cannot be read (%w)", err), f.stored.Close())
 	}
 	if root := f.records.Schema().Root(); root.Type != "record" {
 		err = fmt.Errorf("its values are of the Avro type %s, and only records can be rows", root.Type)
 	} else {
-		f.fields, err = definitions{}.fields(*root)
+		f.fields, err = types.fields(*root)
 	}
 	if err != nil {
 		f.Close()
@@ -51,8 +65,11 @@ func Open(path string) (_ *File, err error) {
 	}
 	for _, field := range f.fields {
 		f.Columns = append(f.Columns, piece.Column{Name: field.name, Type: field.spelled})
+		if field.isWide {
+			f.Wide = append(f.Wide, field.name)
+		}
 	}
-	f.Notes = f.records.Metadata()
+	f.Notes, f.needsNames = f.records.Metadata(), types.needsNames
 	return f, nil
 }
 
@@ -66,6 +83,28 @@ func asStored() []avro.SchemaOpt {
 	return options
 }
 
+// withNames has the library give each value of a named type as a namedValue, since its reader of files does not say which branch of a union a value had.
+func withNames() (options []avro.SchemaOpt) {
+	for _, kind := range []string{"record", "error", "enum", "fixed"} {
+		options = append(options, avro.CustomType{AvroType: kind, Decode: func(value any, node *avro.SchemaNode) (any, error) {
+			return namedValue{fullName(node.Name, node.Namespace), value}, nil
+		}})
+	}
+	return options
+}
+
+// decode reads a row into the record, or else gives another.
+func (f *File) decode(record map[string]any) (map[string]any, error) {
+	if !f.needsNames {
+		err := f.records.Decode(&record)
+		return record, err
+	}
+	var row any
+	err := f.records.Decode(&row)
+	record, _ = withoutName(row).(map[string]any)
+	return record, err
+}
+
 // Close closes the file.
 func (f *File) Close() {
 	f.records.Close()
@@ -73,11 +112,11 @@ func (f *File) Close() {
 }
 
 // Fill empties a block that has the lanes of the columns, and puts up to so many rows into it. It has none at the file's end.
-func (f *File) Fill(b *lane.Block, rows int) error {
+func (f *File) Fill(b *lane.Block, rows int) (err error) {
 	var record map[string]any
 	for b.Reset(); b.Rows < rows && b.Size() < blockBytes; b.Rows++ {
 		f.rows++
-		if err := f.records.Decode(&record); err == io.EOF {
+		if record, err = f.decode(record); err == io.EOF {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("row %d: the file is cut short or damaged (%w)", f.rows, err)

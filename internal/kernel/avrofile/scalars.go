@@ -20,6 +20,8 @@ const (
 	microsInDay    = 86400e6
 	// DuckDB keeps a decimal of up to narrowDigits in one word, and of up to mostDigits in two.
 	narrowDigits, mostDigits = 18, 38
+	// mostWideDigits is Postgres's limit.
+	mostWideDigits = 1000
 )
 
 var oneWord, twoWords, oneString = []lane.Kind{lane.Int}, []lane.Kind{lane.Int, lane.Int}, []lane.Kind{lane.Bytes}
@@ -96,21 +98,20 @@ func integer[T int32 | int64](spelled string, times, least, greatest int64) *sql
 }
 
 func decimal(precision, scale int) (*sqlType, error) {
-	if precision < 1 || precision > mostDigits {
-		return nil, fmt.Errorf("it has decimals of %d digits, and braid's have 1 to %d", precision, mostDigits)
+	if precision < 1 || precision > mostWideDigits || scale < 0 || scale > precision {
+		return nil, fmt.Errorf("it has decimals of %d digits, %d of them after the point", precision, scale)
+	} else if precision > mostDigits {
+		return wideDecimal(scale), nil
 	}
 	spelled, kinds := fmt.Sprintf("DECIMAL(%d,%d)", precision, scale), oneWord
 	if precision > narrowDigits {
 		kinds = twoWords
 	}
-	one, lowBits := big.NewInt(1), new(big.Int).SetUint64(math.MaxUint64)
+	lowBits := new(big.Int).SetUint64(math.MaxUint64)
 	var n, part, limit big.Int
 	limit.Exp(big.NewInt(10), big.NewInt(int64(precision)), nil)
 	return newType(spelled, kinds, func(lanes []lane.Lane, b []byte) error {
-		if n.SetBytes(b); len(b) > 0 && b[0] >= 0x80 { // two's complement
-			n.Sub(&n, part.Lsh(one, uint(8*len(b))))
-		}
-		if n.CmpAbs(&limit) >= 0 {
+		if setSigned(&n, b); n.CmpAbs(&limit) >= 0 {
 			return fmt.Errorf("a value has more digits than its type, %s", spelled)
 		} else if precision <= narrowDigits {
 			return addWord(lanes, n.Int64())
@@ -118,6 +119,26 @@ func decimal(precision, scale int) (*sqlType, error) {
 		low := int64(part.And(&n, lowBits).Uint64())
 		return addWide(lanes, part.Rsh(&n, 64).Int64(), low)
 	}), nil
+}
+
+// wideDecimal gives each value as text with all its digits, so that the checks for text say which types can hold it.
+func wideDecimal(scale int) *sqlType {
+	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)
+	return newType("VARCHAR", oneString, func(lanes []lane.Lane, b []byte) error {
+		var n big.Int
+		setSigned(&n, b)
+		value := new(big.Rat).SetFrac(&n, unit)
+		digits, _ := value.FloatPrec()
+		return text.add(lanes, value.FloatString(digits))
+	}).wideIf(true)
+}
+
+// setSigned reads two's complement.
+func setSigned(n *big.Int, b []byte) {
+	if n.SetBytes(b); len(b) > 0 && b[0] >= 0x80 {
+		var whole big.Int
+		n.Sub(n, whole.SetBit(&whole, 8*len(b), 1))
+	}
 }
 
 func addWord(lanes []lane.Lane, word int64) error {

@@ -25,6 +25,23 @@ type sqlType struct {
 	kinds   []lane.Kind // after the flag for NULL
 	// add appends a value that is not NULL to those lanes.
 	add func(lanes []lane.Lane, value any) error
+	// name is the full name of a record, an enum or a fixed.
+	name string
+	// isWide says that it has decimals of more digits than DuckDB's, as text.
+	isWide bool
+}
+
+// A namedValue is how the library gives a value of a named type, in a file that needsNames.
+type namedValue struct {
+	name  string
+	value any
+}
+
+func withoutName(value any) any {
+	if named, ok := value.(namedValue); ok {
+		return named.value
+	}
+	return value
 }
 
 type field struct {
@@ -63,9 +80,13 @@ func putFields(fields []field, lanes []lane.Lane, record map[string]any) error {
 }
 
 // definitions are a schema's named types that are complete so far, by their full names.
-type definitions map[string]*sqlType
+type definitions struct {
+	named map[string]*sqlType
+	// needsNames says that some union's branches can be told apart only by their types' names.
+	needsNames bool
+}
 
-func (d definitions) fields(record avro.SchemaNode) (fields []field, _ error) {
+func (d *definitions) fields(record avro.SchemaNode) (fields []field, _ error) {
 	name := fullName(record.Name, record.Namespace)
 	namespace := name[:max(0, strings.LastIndex(name, "."))]
 	seen := map[string]string{}
@@ -86,7 +107,7 @@ func (d definitions) fields(record avro.SchemaNode) (fields []field, _ error) {
 }
 
 // typeOf is given the namespace in which the node lies.
-func (d definitions) typeOf(node avro.SchemaNode, namespace string) (t *sqlType, err error) {
+func (d *definitions) typeOf(node avro.SchemaNode, namespace string) (t *sqlType, err error) {
 	switch node.Type {
 	case "record", "error":
 		var fields []field
@@ -102,7 +123,7 @@ func (d definitions) typeOf(node avro.SchemaNode, namespace string) (t *sqlType,
 		t, err = d.unionOf(node.Branches, namespace)
 	default:
 		t, err = scalarOf(node)
-		t = cmp.Or(t, d[fullName(node.Type, namespace)], d[node.Type])
+		t = cmp.Or(t, d.named[fullName(node.Type, namespace)], d.named[node.Type])
 	}
 	switch {
 	case err != nil:
@@ -112,7 +133,9 @@ func (d definitions) typeOf(node avro.SchemaNode, namespace string) (t *sqlType,
 	case len(t.spelled) > longestType:
 		return nil, errors.New("its type is too large")
 	case node.Name != "":
-		d[fullName(node.Name, node.Namespace)] = t
+		t = new(*t)
+		t.name = fullName(node.Name, node.Namespace)
+		d.named[t.name] = t
 	}
 	return t, nil
 }
@@ -130,9 +153,10 @@ func structOf(fields []field) *sqlType {
 	for _, f := range fields {
 		spelled, kinds = append(spelled, sqltext.Name(f.name)+" "+f.spelled), append(kinds, f.lanes()...)
 	}
-	return newType("STRUCT("+strings.Join(spelled, ", ")+")", kinds, func(lanes []lane.Lane, record map[string]any) error {
+	t := newType("STRUCT("+strings.Join(spelled, ", ")+")", kinds, func(lanes []lane.Lane, record map[string]any) error {
 		return putFields(fields, lanes, record)
 	})
+	return t.wideIf(slices.ContainsFunc(fields, func(f field) bool { return f.isWide }))
 }
 
 func listOf(element *sqlType) *sqlType {
@@ -147,7 +171,7 @@ func listOf(element *sqlType) *sqlType {
 		lanes[0].Data = elements.AppendPacked(lanes[0].Data, 0, len(list))
 		lanes[0].End()
 		return nil
-	})
+	}).wideIf(element.isWide)
 }
 
 // mapOf sorts the keys, since an Avro map has no order.
@@ -159,13 +183,15 @@ func mapOf(value *sqlType) *sqlType {
 			entries = append(entries, map[string]any{"key": key, "value": m[key]})
 		}
 		return list.add(lanes, entries)
-	})
+	}).wideIf(value.isWide)
 }
 
-// unionOf gives several types a STRUCT of member0, member1 and so on. A load checks that its files number them alike.
-func (d definitions) unionOf(branches []avro.SchemaNode, namespace string) (*sqlType, error) {
+// unionOf gives several types a STRUCT of member0, member1 and so on. A load checks that its files number them alike. It could not
+// do that for types that are stored alike, such as two records, so the members of such a union are named after their types.
+func (d *definitions) unionOf(branches []avro.SchemaNode, namespace string) (*sqlType, error) {
 	var members []field
-	names := map[reflect.Type]string{}
+	var typeNames []string
+	stored := map[reflect.Type]bool{}
 	for _, branch := range branches {
 		if branch.Type == "null" {
 			continue
@@ -174,34 +200,46 @@ func (d definitions) unionOf(branches []avro.SchemaNode, namespace string) (*sql
 		if err != nil {
 			return nil, err
 		}
-		name := fmt.Sprint("member", len(members))
-		members, names[reflect.TypeOf(t.decoded)] = append(members, field{name, t}), name
+		typeNames = append(typeNames, cmp.Or(t.name[strings.LastIndex(t.name, ".")+1:], branch.Type))
+		members, stored[reflect.TypeOf(t.decoded)] = append(members, field{fmt.Sprint("member", len(members)), t}), true
 	}
 	switch {
 	case len(members) == 0:
 		return scalars["null"], nil
 	case len(members) == 1:
 		return members[0].sqlType, nil
-	case len(names) < len(members): // the library's reader of files does not say which branch a value had
-		return nil, errors.New("braid cannot read a union of two types that are alike, such as two records, or a string and an enum")
+	}
+	areAlike := len(stored) < len(members)
+	for i := 0; i < len(members) && areAlike; i++ {
+		if members[i].name, d.needsNames = typeNames[i], true; slices.ContainsFunc(typeNames[:i], func(other string) bool { return strings.EqualFold(other, typeNames[i]) }) {
+			return nil, fmt.Errorf("two types of a union are called %s, and their fields in SQL would have one name", typeNames[i])
+		}
 	}
 	all := structOf(members)
-	return newType(all.spelled, all.kinds, func(lanes []lane.Lane, value any) error {
-		name, known := names[reflect.TypeOf(value)]
-		if !known {
+	return &sqlType{spelled: all.spelled, kinds: all.kinds, isWide: all.isWide, add: func(lanes []lane.Lane, value any) error {
+		named, isNamed := value.(namedValue)
+		i := slices.IndexFunc(members, func(m field) bool {
+			return isNamed && m.sqlType.name == named.name || !isNamed && reflect.TypeOf(m.decoded) == reflect.TypeOf(value) && (m.sqlType.name == "" || !areAlike)
+		})
+		if i < 0 {
 			return unexpected(value)
 		}
-		return putFields(members, lanes, map[string]any{name: value})
-	}), nil
+		return putFields(members, lanes, map[string]any{members[i].name: value})
+	}}, nil
 }
 
 func newType[T any](spelled string, kinds []lane.Kind, add func([]lane.Lane, T) error) *sqlType {
-	return &sqlType{spelled, *new(T), kinds, func(lanes []lane.Lane, value any) error {
-		if typed, ok := value.(T); ok {
+	return &sqlType{spelled: spelled, decoded: *new(T), kinds: kinds, add: func(lanes []lane.Lane, value any) error {
+		if typed, ok := withoutName(value).(T); ok {
 			return add(lanes, typed)
 		}
 		return unexpected(value)
 	}}
+}
+
+func (t *sqlType) wideIf(isWide bool) *sqlType {
+	t.isWide = isWide
+	return t
 }
 
 func unexpected(value any) error {

@@ -39,11 +39,11 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 		switch {
 		case len(left) == len(now.Columns) && t.Unsure:
 			return nil
-		case len(left) == len(now.Columns):
+		case len(left) == len(now.Columns), piece.IsRejectColumn(piece.Column{Name: name}):
 			return fmt.Errorf("column %q of table %s: %w; `braid tables %[2]s` lists its columns", column, table, core.ErrNotFound)
 		case len(left) < len(now.Columns)-1: // a stored table may have both, though no load adds such a pair
 			return fmt.Errorf("%w: table %s has another column that is named like %q in lower case, and both would go; load its files into a new table without one of them", core.ErrInvalid, table, column)
-		case len(left) == 0:
+		case len(piece.Visible(left)) == 0:
 			return fmt.Errorf("%w: %q is the only column of table %s; drop the table instead", core.ErrInvalid, column, table)
 		case len(h.Attachments) > 0:
 			return fmt.Errorf("%w: the next listing of %s would bring the column back; first `braid detach %s --site %s`", core.ErrInvalid, h.Attachments[0].Location, table, h.Attachments[0].Site)
@@ -54,6 +54,9 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 			return err
 		}
 		h.DroppedColumns = append(slices.Clone(h.DroppedColumns), droppedColumn{name, h.Version + 1})
+		if piece.MayHaveRejects(left) { // or the texts of rejected lines would still show its values
+			h.DroppedColumns = append(h.DroppedColumns, droppedColumn{piece.RejectedDetail, h.Version + 1})
+		}
 		t.Advance(h.reshaped(left))
 		return t.CheckSentAfter(h.lastLoad()) // a column goes from all loads, and not only from those of the version
 	})
@@ -80,7 +83,7 @@ func (t Table) EmptiedRows(site piece.Site) map[string]int64 {
 	rows := map[string]int64{}
 	for _, load := range t.Loads {
 		for i := 0; i < len(t.Columns) && load.Site == site && len(load.Hidden) > 0; i++ {
-			if name, n := t.Columns[i].Name, load.Sum().Rows; n > 0 && slices.Contains(load.Hidden, strings.ToLower(name)) {
+			if name, n := t.Columns[i].Name, load.Sum().Rows; n > 0 && !piece.IsRejectColumn(t.Columns[i]) && slices.Contains(load.Hidden, strings.ToLower(name)) {
 				rows[name] += n
 			}
 		}
@@ -93,7 +96,7 @@ func (t Table) EmptiedIn() map[string][]string {
 	partitions := map[string][]string{}
 	for _, load := range t.Loads {
 		for i := 0; i < len(t.Columns) && len(load.Hidden) > 0; i++ {
-			if name := t.Columns[i].Name; slices.Contains(load.Hidden, strings.ToLower(name)) {
+			if name := t.Columns[i].Name; !piece.IsRejectColumn(t.Columns[i]) && slices.Contains(load.Hidden, strings.ToLower(name)) {
 				partitions[name] = append(partitions[name], PartitionNames(load.Only(func(p Partition) bool { return p.Rows > 0 }).Partitions)...)
 			}
 		}

@@ -220,10 +220,10 @@ func (t *Txn) swapHealed(h History, load Load, heals []LoadPartition) (Load, err
 	}
 	surplus := map[string]int64{}
 	for _, p := range load.Partitions {
-		surplus[p.Name] = p.Rows
+		surplus[p.Name] = p.TrueRows()
 	}
 	for _, p := range lost.Partitions {
-		surplus[p.Name] -= p.Rows
+		surplus[p.Name] -= p.TrueRows()
 	}
 	load.Healed, load.First, load.Was, load.Hidden = true, lost.FirstVersion(), lost.LineOfIDs(), lost.Hidden
 	load.Loader, load.HeldBy, load.Began, load.Committed = lost.Loader, lost.HeldBy, lost.Began, lost.Committed

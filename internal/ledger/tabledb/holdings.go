@@ -30,7 +30,7 @@ func (t Table) Holdings() []Holding {
 		h := Holding{Site: site, Stats: t.sums.of(t.Columns, bySite[site])}
 		for _, load := range bySite[site] {
 			for i := range load.Partitions {
-				h.Rows, h.Bytes = h.Rows+load.Partitions[i].Rows, h.Bytes+load.Partitions[i].Bytes
+				h.Rows, h.Bytes = h.Rows+load.Partitions[i].TrueRows(), h.Bytes+load.Partitions[i].Bytes
 			}
 		}
 		holdings = append(holdings, h)

@@ -263,8 +263,8 @@ func summed(open Load, sources []Source, listed Listed, regions piece.Regions) (
 	if err := CheckPartitionNames(regions, PartitionNames(partitions)); err != nil {
 		return load, draft, err
 	}
-	for _, p := range partitions {
-		if !utf8.ValidString(p.Name) { // no answer that lists the table could be sent
+	for i, p := range partitions {
+		if partitions[i].Rejected = listed.summary.Rejected[p.Name]; !utf8.ValidString(p.Name) { // no answer that lists the table could be sent
 			return load, draft, fmt.Errorf("%w: the name of the partition %q is not UTF-8; write those rows again with a value that is", core.ErrInvalid, p.Name)
 		}
 	}

@@ -17,7 +17,7 @@ package tabledb
 //
 // "This site" takes in the rows that it has handed to an heir, and those that it has inherited (but see markNamesakes).
 //
-// Offered files are never compared with each other, so equal files within one load all count.
+// But for SkipDuplicates, offered files are never compared with each other, so equal files within one load all count.
 
 import (
 	"cmp"
@@ -74,6 +74,8 @@ type Intent struct {
 	Append bool `cbor:"Append,omitempty"`
 	// SkipLoaded says that files whose bytes the table has are those very files.
 	SkipLoaded bool `cbor:"SkipLoaded,omitempty"`
+	// SkipDuplicates passes over a file whose bytes its partition has at this site, or gets from another of the files.
+	SkipDuplicates bool `cbor:"420,keyasint,omitempty"`
 	// Replace lists, in order, partitions whose rows at this site give way to the files', with the partitions below them.
 	Replace []string `cbor:"Replace,omitempty"`
 	// DropUnmatched says that replaced files may go although no offered file stands for them.
@@ -413,12 +415,15 @@ func (c *comparison) readAlike(f *loadedFile) bool {
 // word. It refuses the offer if it cannot tell for some file.
 func (c *comparison) fresh() (sources []Source, appended int, err error) {
 	var doubts []string
+	taken := map[identity]bool{}
 	c.findGone()
 	c.passed = c.loadedElsewhere()
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		isNew, doubt := c.judge(s)
-		switch {
+		isCopy := c.SkipDuplicates && !s.Fingerprint.Empty && (taken[placeOf(*s)] || (c.same[s] == nil || c.moved[s]) && c.byPlace[placeOf(*s)] != nil)
+		switch taken[placeOf(*s)] = true; {
+		case isCopy:
 		case doubt != "" && !isNew:
 			doubts = append(doubts, doubt)
 		case doubt != "":

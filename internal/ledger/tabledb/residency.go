@@ -32,7 +32,7 @@ func (r Rules) OfTable(table string) (regions piece.Regions) {
 	if len(rule.Columns) == 0 {
 		return piece.Regions{All: region}
 	}
-	regions.Columns = map[string]piece.Region{}
+	regions.Columns = map[string]piece.Region{piece.RejectedDetail: region} // a rejected line may have any column's values
 	for _, column := range rule.Columns {
 		regions.Columns[column] = region
 	}

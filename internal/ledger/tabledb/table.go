@@ -188,12 +188,15 @@ type Partition struct {
 	Contents uint32 `cbor:"345,keyasint,omitempty"`
 	// Deliveries counts those in which all of an attached partition's files had come by this listing, or a merged load's members, if there were several.
 	Deliveries int `cbor:"300,keyasint,omitempty"`
+	// Rejected counts those of its Rows that are rejected lines; see piece.RejectedLine.
+	Rejected int64 `cbor:"420,keyasint,omitempty"`
 
 	_ struct{} `retired:"Repeated"`
 }
 
 func (p Partition) plus(q Partition) Partition {
 	p.Rows, p.Bytes, p.Splits, p.Files = p.Rows+q.Rows, p.Bytes+q.Bytes, p.Splits+q.Splits, p.Files+q.Files
+	p.Rejected += q.Rejected
 	return p
 }
 

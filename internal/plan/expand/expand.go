@@ -302,6 +302,8 @@ func (e *expander) table(ref syntax.Node, s scope) error {
 		return nil
 	case d.Kind == ddl.View:
 		return e.view(ref, d, s)
+	case !defined && syntax.NamesRejects(ref):
+		return e.rejects(ref)
 	case !defined && key.Schema != ddl.Public:
 		return refuse("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", key)
 	}
@@ -314,8 +316,18 @@ func (e *expander) table(ref syntax.Node, s scope) error {
 	} else if !s.inView && syntax.Fold(ref.Text("schema_name")) != ddl.Database {
 		return nil
 	}
-	ref["catalog_name"], ref["schema_name"], e.changed = "", "main", true // which no WITH entry can hide
-	ref["qualified_name"] = map[string]any{"path": []any{"main", ref["table_name"]}}
+	syntax.Qualify(ref, "main") // which no WITH entry can hide
+	e.changed = true
+	return nil
+}
+
+// rejects leaves a reference to a table's rejected lines to the planner. The job reads that table, and so needs its grant.
+func (e *expander) rejects(ref syntax.Node) error {
+	if d, defined := e.find(ddl.Table, []string{ddl.Public}, ref.Text("table_name")); defined {
+		return refuse("%s is a %s made with SQL, and only a loaded or attached table has rejected lines", d.Key(), d.Kind)
+	}
+	e.changed = e.changed || ref.Text("catalog_name") != ""
+	syntax.Qualify(ref, syntax.Rejects)
 	return nil
 }
 

@@ -42,7 +42,7 @@ func objection(n Node) string {
 			return fmt.Sprintf("a job may not call %s(): it reads only tables. Bring files in with `braid load`", name)
 		}
 	case kind == "BASE_TABLE":
-		if schema := Fold(n.Text("schema_name")); schema != "" && schema != "main" {
+		if schema := Fold(n.Text("schema_name")); schema != "" && schema != "main" && schema != Rejects {
 			return fmt.Sprintf("there is no schema %q: name the table alone, as `braid tables` lists it", schema)
 		}
 	case kind == "SHOW_REF":

@@ -34,7 +34,7 @@ func freeTables(root Node, outer map[string]bool, visit func(Node)) {
 		}
 		if n.Text("type") == "BASE_TABLE" {
 			schema := Fold(n.Text("schema_name"))
-			if schema == "main" || !defined[Fold(n.Text("table_name"))] {
+			if schema == "main" || schema == Rejects || !defined[Fold(n.Text("table_name"))] {
 				visit(n)
 			}
 		}
@@ -47,6 +47,18 @@ func Redirect(ref Node, table string) {
 	ref["alias"] = cmp.Or(ref.Text("alias"), ref.Text("table_name"))
 	ref["catalog_name"], ref["schema_name"], ref["table_name"] = "", "", table
 	ref["qualified_name"] = map[string]any{"path": []any{table}}
+}
+
+// Rejects is the schema in which a table's name stands for its rejected lines.
+const Rejects = "rejects"
+
+// NamesRejects reports whether a table reference is to those.
+func NamesRejects(ref Node) bool { return Fold(ref.Text("schema_name")) == Rejects }
+
+// Qualify puts a table reference in a schema.
+func Qualify(ref Node, schema string) {
+	ref["catalog_name"], ref["schema_name"] = "", schema
+	ref["qualified_name"] = map[string]any{"path": []any{schema, ref["table_name"]}}
 }
 
 // KeepNames comes before Redirect. DuckDB names a column after its SQL, so one
@@ -143,8 +155,8 @@ func RenameSchema(query Node) (changed bool) {
 		}
 		tables[Fold(n.Text("table_name"))] = true
 		if database := Fold(n.Text("catalog_name")); Fold(n.Text("schema_name")) == Schema && (database == "" || database == Database) {
-			n["catalog_name"], n["schema_name"], changed = "", "main", true
-			n["qualified_name"] = map[string]any{"path": []any{"main", n["table_name"]}}
+			Qualify(n, "main")
+			changed = true
 		}
 		return true
 	})

@@ -69,6 +69,11 @@ func (l *lister) leaveOutArchived(a *audit, listed []file) []file {
 		as := intactFile(f.source())
 		out[f.source().ID], a.Archived = true, append(a.Archived, intact.Unread{Partition: as.Partition, Place: as.Place, Version: as.Version})
 	}
+	return l.leaveOut(a, listed, out)
+}
+
+// leaveOut takes some files, by their sources' IDs, out of the listing, its audit and the given files.
+func (l *lister) leaveOut(a *audit, listed []file, out map[piece.ID]bool) []file {
 	isOut := func(f file) bool { return out[f.source().ID] }
 	a.listed = slices.DeleteFunc(a.listed, isOut)
 	l.Sources = slices.DeleteFunc(l.Sources, func(s tabledb.Source) bool { return out[s.ID] })

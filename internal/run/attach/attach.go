@@ -77,6 +77,8 @@ type Answer struct {
 	Notes []string
 	// Archived names an object that could not be read, for some of the partitions that wait for one. The ledger has no such name.
 	Archived map[string]string
+	// Refusals says, for some of the partitions that have a refused file, why that is. The ledger has them only as incomplete.
+	Refusals map[string]string
 }
 
 // Ask puts a question to a site's lead.
@@ -116,7 +118,13 @@ type queue struct {
 	unlisted              bool     // there is such a ticket, for which no listing has begun
 	ended                 chan struct{}
 	askedAt               time.Time
-	logs                  growingFiles // only for the listing that is running
+	known                 *memory // only for the listing that is running
+}
+
+// A memory is what one listing leaves for the next at the same node. To lose it costs only time.
+type memory struct {
+	logs  growingFiles
+	aside setAside
 }
 
 // Serve offers a node's part in listings, until the context ends.
@@ -161,7 +169,7 @@ func (d *desk) join(question Question) (*queue, int64) {
 	q := d.queues[key]
 	if q == nil {
 		first := rand.Int64N(1 << 62)
-		q = &queue{first: first, issued: first, served: first, ended: make(chan struct{}), logs: growingFiles{}}
+		q = &queue{first: first, issued: first, served: first, ended: make(chan struct{}), known: &memory{logs: growingFiles{}}}
 		d.queues[key] = q
 	}
 	if q.askedAt = time.Now(); q.first < question.Ticket && question.Ticket <= q.issued {
@@ -186,7 +194,7 @@ func (d *desk) serve(q *queue, question Question) {
 		q.doing, question.Ahead, q.needed = "reading the ledger", !q.needed, false
 		question.Skip, q.skip, q.unlisted = q.skip, nil, false
 		d.mu.Unlock()
-		answer := d.listAnywhere(question, q.logs, func(doing string) {
+		answer := d.listAnywhere(question, q.known, func(doing string) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			q.doing = doing
@@ -199,6 +207,8 @@ func (d *desk) serve(q *queue, question Question) {
 
 // A refusal is a fault of the files or of the request.
 type refusal struct{ error }
+
+func (r refusal) Unwrap() error { return r.error }
 
 func isRefusal(err error) bool {
 	class := kernel.ClassOf(err)

@@ -78,7 +78,7 @@ func sourceOf(s piece.Split) piece.ID {
 // column=value folders below the location, and those that lead straight to it.
 func partitionOf(location, name string) string {
 	folders := strings.Split(strings.TrimPrefix(name, topOf(location)), "/")
-	return strings.Join(slices.DeleteFunc(folders[:len(folders)-1], func(f string) bool { return !load.IsPartition(f) }), "/")
+	return load.PartitionName(slices.DeleteFunc(folders[:len(folders)-1], func(f string) bool { return !load.IsPartition(f) }))
 }
 
 // topOf gives a location without the column=value folders that lead straight to it.

@@ -22,8 +22,8 @@ type unseen struct{ error }
 func (u unseen) Unwrap() error { return u.error }
 
 // listAnywhere gives the answer of the first node that can see the location, or else this node's.
-func (d *desk) listAnywhere(q Question, logs growingFiles, tell func(string)) Answer {
-	answer, err := d.list(d.ctx, q, logs, tell)
+func (d *desk) listAnywhere(q Question, known *memory, tell func(string)) Answer {
+	answer, err := d.list(d.ctx, q, known, tell)
 	if err == nil {
 		return answer
 	} else if q.Ahead { // the next job's listing will say what is wrong

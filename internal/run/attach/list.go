@@ -44,12 +44,14 @@ type lister struct {
 	contents      map[piece.ID]tabledb.Fingerprint // of the files that were read, by their sources' IDs
 	byUser        bool                             // and not for a job
 	archived      []file                           // that are new, or must be read again
-	logs          growingFiles
-	skipped       *narrowing
+	*memory
+	unread  []file
+	refused map[string]error // by partition; see aside.go
+	skipped *narrowing
 	tabledb.Listing
 }
 
-func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell func(string)) (Answer, error) {
+func (d *desk) list(ctx context.Context, q Question, known *memory, tell func(string)) (Answer, error) {
 	table, err := d.Ledger.Table(ctx, q.Table) // before the files, so that a commit proves their order
 	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return Answer{}, err
@@ -72,19 +74,23 @@ func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell fun
 		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
 	case q.New != nil: // flags that only settle a doubt change no file's rows, and so may be added
 		at.Text.Quote, at.Text.Escape = cmp.Or(q.New.Text.Quote, at.Text.Quote), cmp.Or(q.New.Text.Escape, at.Text.Escape)
-		at.Text.TrustRows = at.Text.TrustRows || q.New.Text.TrustRows
+		at.Text.TrustRows, at.Text.SkipDuplicates = at.Text.TrustRows || q.New.Text.TrustRows, at.Text.SkipDuplicates || q.New.Text.SkipDuplicates
+		at.Text.MaxRejects = cmp.Or(q.New.Text.MaxRejects, at.Text.MaxRejects)
 	}
 	if q.New != nil && q.New.WriterZone != "" && origin.Format(at.Format) != origin.Delta {
 		return Answer{}, refusal{fmt.Errorf("--writer-zone is for a Delta table, and %s is none; leave the flag out", at.Location)}
 	}
 	newLister := func(skipped *narrowing) *lister {
-		return &lister{desk: d, tell: tell, logs: logs, byUser: q.New != nil, contents: map[piece.ID]tabledb.Fingerprint{}, skipped: skipped}
+		return &lister{desk: d, tell: tell, memory: known, refused: map[string]error{}, byUser: q.New != nil, contents: map[piece.ID]tabledb.Fingerprint{}, skipped: skipped}
 	}
 	if at.Format != "" {
 		return newLister(nil).listSnapshot(ctx, q, table, at)
 	} else if q.New != nil && q.New.TrustNewest { // as plain files, an Iceberg table's would give its deleted rows too
 		return Answer{}, refusal{fmt.Errorf("--trust-newest is for an Iceberg table, and %s has no Iceberg files in metadata/; "+
 			"attach a table that keeps them elsewhere through its REST catalog, or leave out the flag if these are plain files", at.Location)}
+	}
+	if known.aside.renew(table, at); q.New != nil {
+		clear(known.aside.refused)
 	}
 	if skipped, rest := narrow(table, at, d.site, q); skipped != nil {
 		answer, err := newLister(skipped).listFiles(ctx, q, rest, at)
@@ -93,7 +99,12 @@ func (d *desk) list(ctx context.Context, q Question, logs growingFiles, tell fun
 		}
 		slog.Debug("a narrow listing is made whole", "table", q.Table, "err", err)
 	}
-	return newLister(nil).listFiles(ctx, q, table, at)
+	for try := 1; ; try++ {
+		l := newLister(nil)
+		if answer, err := l.listFiles(ctx, q, table, at); err == nil || try == mostTries || !l.blame(err) {
+			return answer, err
+		}
+	}
 }
 
 func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table, at tabledb.Attachment) (Answer, error) {
@@ -115,21 +126,10 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 	if err != nil {
 		return Answer{}, err
 	}
-	found.keepRecordedVersions(records)
-	last := found
-	if found.files, err = settle(at.Location, found.files, records, func() (_ []file, err error) {
-		found.markers = last.markers // of the listing that counts, which is the one before the last
-		last, err = l.survey(ctx, at)
-		last.keepRecordedVersions(records)
-		return last.files, err
-	}); err != nil {
+	if found, err = l.settled(ctx, q, at, found, records); err != nil {
 		return Answer{}, err
 	}
-	if len(found.files) == 0 {
-		if err := l.doubtEmpty(ctx, q, at, records); err != nil {
-			return Answer{}, unseen{err}
-		}
-	}
+	found.files = l.withoutSetAside(found.files, records)
 	audit, err := l.newAudit(ctx, at, records, found, byUser)
 	if err != nil {
 		return Answer{}, err
@@ -144,13 +144,13 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 	change.Attachment, change.Deliveries = at, deliveriesOfFiles(listed)
 	// A user's listing is recorded even if nothing has changed, so that one which began before it is refused.
 	isNew := byUser || at.Since == 0 || at.Vacated || at.Append != before.Append || confirmsAhead(q, at, records)
-	if l.Listing = change; isNew || len(l.Retired)+len(unread) > 0 || audit.judge(&l.Listing, nil) {
+	if l.Listing, l.unread = change, unread; isNew || len(l.Retired)+len(unread) > 0 || audit.judge(&l.Listing, nil) {
 		if err := l.prepare(ctx, q, records, kept, unread); err != nil {
 			return Answer{}, err
 		}
 		l.Columns, l.Widenings, l.partitionedBy = table.Columns, table.Widenings, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread, func() error {
-			listed = l.leaveOutArchived(audit, listed)
+			listed = l.leaveOutCopies(audit, l.leaveOutArchived(audit, listed), records)
 			l.recordLengthsRead(audit)
 			audit.judge(&l.Listing, l.contents) // only now is it known what the new files hold
 			return errors.Join(l.refuseDoubles(listed, records, audit.Before), l.finishNarrow(audit))
@@ -160,11 +160,31 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 	if err == nil && len(l.notes) > 0 {
 		slog.Info("a listing changed or missed columns", "table", q.Table, "notes", l.notes)
 	}
-	answer := Answer{Since: at.Since, Listings: at.Listings, Files: len(listed), Archived: namesByPartition(l.archived)}
+	answer := Answer{Since: at.Since, Listings: at.Listings, Files: len(listed), Archived: namesByPartition(l.archived), Refusals: l.refusals(q)}
 	if byUser { // then the asker is at this site
 		answer.Notes = l.notes
 	}
 	return answer, err
+}
+
+// settled looks again until every change since the last listing has been confirmed.
+func (l *lister) settled(ctx context.Context, q Question, at tabledb.Attachment, found survey, records []record) (_ survey, err error) {
+	found.keepRecordedVersions(records)
+	last := found
+	if found.files, err = settle(at.Location, found.files, records, func() (_ []file, err error) {
+		found.markers = last.markers // of the listing that counts, which is the one before the last
+		last, err = l.survey(ctx, at)
+		last.keepRecordedVersions(records)
+		return last.files, err
+	}); err != nil {
+		return found, err
+	}
+	if len(found.files) == 0 {
+		if err := l.doubtEmpty(ctx, q, at, records); err != nil {
+			return found, unseen{err}
+		}
+	}
+	return found, nil
 }
 
 // doubtEmpty is for a listing without files. A share that is not mounted looks empty, and so does a folder that is about to be
@@ -218,8 +238,10 @@ func (l *lister) survey(ctx context.Context, at tabledb.Attachment) (s survey, e
 			s.markers[intact.Key(folder)] = f.Changed
 		} else if load.IsHiddenFile(name) || load.IsFolderMarker(name, f.Size) {
 			continue
-		} else if err := fileformat.CheckName(f.Name, at.Text.Format); err != nil {
+		} else if err := fileformat.CheckName(f.Name, at.Text.Format); err != nil && l.byUser {
 			return s, refusal{err}
+		} else if err != nil {
+			l.refused[partitionOf(at.Location, f.Name)] = refusal{err}
 		} else if id := sourceID(f.Name, f.Version); !seen[id] {
 			seen[id], s.files = true, append(s.files, file{File: f, Partition: partitionOf(at.Location, f.Name), place: intact.Key(f.Name)})
 		}
@@ -322,8 +344,11 @@ func (l *lister) record(ctx context.Context, table string, unread []file, check 
 	if err = l.carryOver(ctx); err == nil {
 		err = l.readAll(ctx, table, unread)
 	}
-	if l.Since != 0 && isRefusal(err) && strings.Contains(err.Error(), " --") {
+	if l.Since != 0 && isRefusal(err) && strings.Contains(strings.ReplaceAll(err.Error(), " --max-rejects", ""), " --") {
 		err = fmt.Errorf("%w\nTo give a flag, first `braid detach %s --site %s`, and then attach it with that flag too", err, table, l.site)
+	}
+	if isRefusal(err) && load.HowToReject(err, l.Text) != "" {
+		err = fmt.Errorf("%w%s; a repeated `braid attach` can add that flag", err, load.HowToReject(err, l.Text))
 	}
 	if isRefusal(err) && strings.Contains(err.Error(), "does not fit TIMESTAMP: digits") {
 		err = fmt.Errorf("%w\nTo keep those digits, attach the files with TIMESTAMP_NS in that --type: to a new table, or to this one once it is detached at every site and has no loaded rows", err)

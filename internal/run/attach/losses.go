@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -26,15 +27,16 @@ type audit struct {
 	intact.Listing
 	lost intact.Record
 	// stored is the attachment's blob, or nil if that is to be replaced whatever this listing finds.
-	stored *intact.Record
-	listed []file // with those that are not to be read yet
-	known  map[piece.ID]tabledb.Fingerprint
+	stored  *intact.Record
+	listed  []file // with those that are not to be read yet
+	known   map[piece.ID]tabledb.Fingerprint
+	refused []string // partitions
 }
 
 // newAudit starts from what the ledger has or, if the user says that the files are as they should be, from nothing.
 func (l *lister) newAudit(ctx context.Context, at tabledb.Attachment, records []record, found survey, accepted bool) (_ *audit, err error) {
 	a := &audit{Listing: intact.Listing{Top: topOf(at.Location), Markers: found.markers, Vacated: at.Vacated}, listed: found.files}
-	a.known = map[piece.ID]tabledb.Fingerprint{}
+	a.known, a.refused = map[piece.ID]tabledb.Fingerprint{}, slices.Collect(maps.Keys(l.refused))
 	a.BeginsWith = func(f intact.File, m intact.Missing) bool {
 		listed := a.listed[slices.IndexFunc(a.listed, func(listed file) bool { return listed.Name == f.Path })]
 		return beginsWith(ctx, l.Places, listed.File, m)
@@ -167,6 +169,7 @@ func (a *audit) readable() []file {
 func (a *audit) judge(listing *tabledb.Listing, read map[piece.ID]tabledb.Fingerprint) (changed bool) {
 	a.describe(read)
 	lost, incomplete := a.lost.Judge(a.Listing)
+	incomplete = slices.Compact(slices.Sorted(slices.Values(slices.Concat(incomplete, a.refused))))
 	if a.stored != nil && lost.Equal(*a.stored) {
 		return listing.SetLost(nil, incomplete, lost.Old...)
 	}

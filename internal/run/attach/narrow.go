@@ -184,7 +184,7 @@ func (l *lister) prepareNarrow(ctx context.Context, q Question, asked int64) err
 func (l *lister) finishNarrow(a *audit) error {
 	if l.skipped == nil {
 		return nil
-	} else if lost, incomplete := a.lost.Judge(a.Listing); !lost.IsZero() || len(incomplete)+len(l.archived) > 0 {
+	} else if lost, incomplete := a.lost.Judge(a.Listing); !lost.IsZero() || len(incomplete)+len(l.archived)+len(l.refused) > 0 {
 		return errNotNarrow
 	}
 	l.Old = append(l.Old, l.skipped.sources...)

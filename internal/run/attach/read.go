@@ -146,7 +146,7 @@ func (l *lister) readRound(ctx context.Context, lots []lot, nodes *crew, progres
 				return err
 			}
 			if why := yields[i].Refused; why != "" {
-				return refusal{errors.New(why)}
+				return refusal{unreadable{errors.New(why)}}
 			}
 			progress(len(next.Files))
 			return l.refuseArchived(yields[i].Archived...)
@@ -192,7 +192,7 @@ func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
 	var trueNames []string
 	for i, f := range r.Files {
 		local := filepath.Join(dir, fmt.Sprint(i, "-copy", fileformat.Suffix(f.Name)))
-		r.sources, trueNames = append(r.sources, kernel.Source{Path: local, Partition: f.Partition}), append(trueNames, local, f.Name)
+		r.sources, trueNames = append(r.sources, kernel.Source{Path: local, Partition: f.Partition, Name: f.Name}), append(trueNames, local, f.Name)
 	}
 	y, err := r.run(ctx)
 	crash.LotRead.Reach()

@@ -65,8 +65,9 @@ type cutQuestion struct {
 
 // A cutAnswer has the Cuts, unless it has Outdated or Why.
 type cutAnswer struct {
-	Cuts    []ledger.Cut
-	Without []tabledb.Shortfall
+	Cuts     []ledger.Cut
+	Without  []tabledb.Shortfall
+	Warnings []string
 	// Contents has, by table, a hash of each file in the cut.
 	Contents map[string][]uint64
 	// Outdated names tables of which the job needs a newer version. That must have the site's loads up to the Position.
@@ -145,7 +146,7 @@ func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) 
 	all, ctx := errgroup.WithContext(ctx)
 	for i, pin := range q.Pins {
 		cuts[i] = cutting{cutter: c, cutQuestion: q, pin: pin, site: c.book.Log.Site()}
-		all.Go(func() error { return cmp.Or(cuts[i].run(ctx), cuts[i].listContents(ctx)) })
+		all.Go(func() error { return cmp.Or(cuts[i].run(ctx), cuts[i].listContents(ctx), cuts[i].noteRejects(ctx)) })
 	}
 	if err := all.Wait(); err != nil {
 		return nil, err
@@ -157,7 +158,7 @@ func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) 
 			answer.Outdated, answer.Position = append(answer.Outdated, each.pin.Table), max(answer.Position, each.tail.Position)
 		} else if each.cut.End > each.cut.After {
 			answer.Cuts = append(answer.Cuts, ledger.Cut{Table: each.pin.Table, Site: each.site, End: each.cut.End})
-			answer.Contents[each.pin.Table] = each.contents
+			answer.Contents[each.pin.Table], answer.Warnings = each.contents, append(answer.Warnings, each.warnings...)
 		}
 		if answer.Without = append(answer.Without, each.cut.Without...); len(each.lacks.delays) > 0 {
 			lacks = append(lacks, each.lacks)
@@ -188,6 +189,7 @@ type cutting struct {
 	lacks    MissingInput
 	outdated bool
 	contents []uint64
+	warnings []string
 }
 
 func (c *cutting) key() sitelog.CutKey {

@@ -162,7 +162,7 @@ func (q *inquiry) answered() ledger.Answers {
 	if slices.ContainsFunc(q.recompared, func(site piece.Site) bool { return q.unheard[site] == debtor }) {
 		return ledger.Answers{}
 	}
-	return ledger.Answers{Sites: slices.Clip(q.answers.Sites), Cuts: slices.Clip(q.answers.Cuts), Without: slices.Clip(q.answers.Without)}
+	return ledger.Answers{Sites: slices.Clip(q.answers.Sites), Cuts: slices.Clip(q.answers.Cuts), Without: slices.Clip(q.answers.Without), Warnings: slices.Clip(q.answers.Warnings)}
 }
 
 // remember records which sites have been heard, and when the job may be reported as running. It pauses first, so that a brief job costs no write.
@@ -259,6 +259,7 @@ func (q *inquiry) hear(site piece.Site, answer cutAnswer, answered bool) {
 	if delete(q.unheard, site); answered && slices.Contains(q.sites, site) && !slices.Contains(q.answers.Sites, site) {
 		q.answers.Sites = append(q.answers.Sites, site)
 		q.answers.Cuts, q.answers.Without = append(q.answers.Cuts, answer.Cuts...), append(q.answers.Without, answer.Without...)
+		q.answers.Warnings = append(q.answers.Warnings, answer.Warnings...)
 	}
 	close(q.heard)
 	q.heard = make(chan struct{})

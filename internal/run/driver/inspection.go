@@ -78,7 +78,9 @@ func (v siteView) holdsIn(later siteView) bool {
 
 // A judgement is one job's last verdict, and what that was made from.
 type judgement struct {
-	verdict  MissingInput
+	verdict MissingInput
+	// rejects are further warnings. They change with loads that leave the outlines as they are, and so are made anew each time.
+	rejects  []string
 	outlines []*tabledb.Outline
 	sites    siteView
 	// answers are the planner's, by a hash of the question and of the tables' columns.
@@ -105,10 +107,15 @@ func (j *judgement) renew(ctx context.Context, in Inspection, tables []tabledb.T
 		}
 		j.made, j.outlines = j.made+1, nil
 	}
+	j.rejects = nil
+	for _, table := range tables {
+		askAboutRejects(&q, table, table.Loads, "", &j.rejects)
+	}
 	if err := j.settle(ctx, in, tables, &q); err != nil {
 		return MissingInput{}, err
 	}
 	j.verdict, j.outlines, j.sites = v, outlines, in.sites
+	v.Warnings = append(slices.Clip(v.Warnings), j.rejects...)
 	return v, nil
 }
 

@@ -48,6 +48,8 @@ type delay struct {
 	seals []string
 	// archived names an object for which an incomplete partition waits, if there is one.
 	archived string
+	// refusal says why one of them has a file that is refused, if it has. Nobody but the user will mend that.
+	refusal string
 	// forgotten says that the site has lost the record of some loads, and no loader has failed.
 	forgotten bool
 	// doubles says that the table may have some of the site's rows twice.
@@ -60,7 +62,7 @@ type delay struct {
 	watermark, bound time.Time
 }
 
-func (d delay) isHopeless() bool { return d.lack == expired || d.lack == unmarked }
+func (d delay) isHopeless() bool { return d.lack == expired || d.lack == unmarked || d.refusal != "" }
 
 // sameSource reports whether two delays are of one table and site.
 func (d delay) sameSource(other delay) bool { return d.table == other.table && d.site == other.site }
@@ -80,6 +82,9 @@ func (d delay) String() string {
 	}
 	if d.forgotten {
 		return fmt.Sprintf("site %s may have lost its newest loads of table %s", d.site, d.table)
+	}
+	if d.refusal != "" {
+		return d.refusal
 	}
 	if d.archived != "" {
 		return fmt.Sprintf("site %s cannot read table %s: %s %v", d.site, d.table, d.archived, origin.ErrArchived)
@@ -155,7 +160,9 @@ func (v MissingInput) Remedy(id tabledb.JobID) string {
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case incomplete:
 		atSite = fmt.Sprintf("let their writer finish, or bring those files back, or, if they are complete as they are, repeat `braid attach` at %s; ", d.site)
-		if d.archived != "" {
+		if d.refusal != "" {
+			atSite = "only jobs that may read that file's partition fail; correct the file or move it away, and retry; "
+		} else if d.archived != "" {
 			atSite = "restore it in the store, and the job goes on by itself; "
 		}
 	case abandoned:

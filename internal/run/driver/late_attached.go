@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -22,8 +23,8 @@ func (v *MissingInput) askAboutAttached(q *questionnaire, table tabledb.Table) {
 	}
 }
 
-// nameArchived adds what only the sites know: for which archived objects their incomplete partitions wait.
-func (all listings) nameArchived(delays []delay, tables []tabledb.Table) []delay {
+// nameUnread adds what only the sites know: for which archived or refused files their partitions are incomplete.
+func (all listings) nameUnread(delays []delay, tables []tabledb.Table) []delay {
 	delays = slices.Clone(delays)
 	for _, table := range tables {
 		for i, d := range delays {
@@ -32,12 +33,19 @@ func (all listings) nameArchived(delays []delay, tables []tabledb.Table) []delay
 			if d.lack != incomplete || d.table != table.Name || l == nil {
 				continue
 			}
-			for _, partition := range slices.Sorted(maps.Keys(l.archived)) {
-				if slices.ContainsFunc(d.partitions, func(lacked string) bool { return tabledb.Overlap(lacked, partition) }) {
-					delays[i].archived = l.archived[partition]
-				}
-			}
+			delays[i].archived, delays[i].refusal = d.lastAmong(l.archived), cmp.Or(l.refusals[""], d.lastAmong(l.refusals))
 		}
 	}
-	return delays
+	// A message names only the first few, and the remedy is the first one's.
+	return slices.Concat(tabledb.Except(delays, func(d delay) bool { return d.refusal == "" }), tabledb.Except(delays, func(d delay) bool { return d.refusal != "" }))
+}
+
+// lastAmong gives the text of the last partition that the delay concerns, if there is one.
+func (d delay) lastAmong(byPartition map[string]string) (text string) {
+	for _, partition := range slices.Sorted(maps.Keys(byPartition)) {
+		if slices.ContainsFunc(d.partitions, func(lacked string) bool { return tabledb.Overlap(lacked, partition) }) {
+			text = byPartition[partition]
+		}
+	}
+	return text
 }

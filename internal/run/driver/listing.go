@@ -42,8 +42,8 @@ type listing struct {
 	trouble     string
 	// failed says that the last listing which has ended did not succeed.
 	failed bool
-	// archived is from the last answer.
-	archived map[string]string
+	// These are from the last answer.
+	archived, refusals map[string]string
 }
 
 // vouches reports whether the files were as the ledger has them at some time since
@@ -150,7 +150,7 @@ func (l *listing) ask(ctx context.Context, m *mesh.Mesh, table string, at tabled
 	case answer.Since != at.Since:
 		return core.ErrChanged
 	default:
-		if l.last, l.archived = answer.Listings, answer.Archived; l.first == 0 {
+		if l.last, l.archived, l.refusals = answer.Listings, answer.Archived, answer.Refusals; l.first == 0 {
 			l.first = l.last
 		}
 		if !l.vouches(at) {

@@ -188,7 +188,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []tabledb
 			causes: []piece.Cause{{Kind: piece.ForInput, Table: tables[i].Name}}}, nil
 	}
 	v, err := g.judge(ctx, tables)
-	v.delays = g.listed.nameArchived(v.delays, tables)
+	v.delays = g.listed.nameUnread(v.delays, tables)
 	if v.delays = append(dark, v.delays...); err == nil && len(v.delays) == 0 {
 		w.why, w.causes = g.settling.why(tables, time.Now(), func(d delay) activity { return askForActivity(ctx, g.term.Mesh, d.site, d.table) }), MissingInput{delays: g.settling.late}.causes()
 	}
@@ -265,11 +265,11 @@ func (g *gate) warnAtLast(ctx context.Context, from *ledger.Ledger, tables []tab
 	}
 	// A running total would otherwise gain a note of a watermark each night.
 	inherited = slices.DeleteFunc(inherited, func(w string) bool { return isWatermarkNote(w, tables) })
-	warnings := slices.Concat(g.judgement.verdict.Warnings, inherited, ofSegments)
+	warnings := slices.Concat(g.judgement.verdict.Warnings, g.judgement.rejects, withFewRejectsNotes(inherited), ofSegments)
 	kept := slices.DeleteFunc(slices.Clone(tables), func(t tabledb.Table) bool { return !t.IsKept() })
 	warnings = slices.DeleteFunc(warnings, func(w string) bool { return isWatermarkNote(w, kept) })
 	untrue := slices.DeleteFunc(slices.Clone(g.warnings()), func(w string) bool {
-		mayGo := len(g.record.Kept) == 0 && doubtForm.MatchString(w) || isWatermarkNote(w, tables) && !isWatermarkNote(w, kept)
+		mayGo := len(g.record.Kept) == 0 && (doubtForm.MatchString(w) || rejectsForm.MatchString(w)) || isWatermarkNote(w, tables) && !isWatermarkNote(w, kept)
 		return !mayGo || slices.Contains(warnings, w)
 	})
 	return g.warn(ctx, warnings, untrue...)

@@ -14,6 +14,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"unicode"
+	"unicode/utf8"
 
 	"braid/internal/base/durable"
 	"braid/internal/base/fileformat"
@@ -41,7 +43,7 @@ type cut struct {
 func (f *file) cutOf(offset int64, text textfile.Options, onlyHeader bool) (c cut, _ error) {
 	quote, isCSV := []byte(cmp.Or(text.Quote, `"`)), f.Format == fileformat.CSV
 	c.end = offset
-	inQuotes, inHeader := false, isCSV && offset == 0
+	inQuotes, inHeader, quotedLines := false, isCSV && offset == 0, 0
 	err := f.read(offset, func(from io.Reader) error {
 		for lines := bufio.NewReader(from); inHeader || !onlyHeader; {
 			line, err := lines.ReadBytes('\n')
@@ -52,6 +54,9 @@ func (f *file) cutOf(offset int64, text textfile.Options, onlyHeader bool) (c cu
 				return err
 			}
 			line = bytes.TrimPrefix(line, []byte("\uFEFF"))
+			if quotedLines++; inQuotes && text.Quarantines() && (quotedLines > mostQuotedLines || opensQuote(line, quote, text.Escape)) {
+				inQuotes = false // the line that opened it was cut, and would keep all later rows from being loaded
+			}
 			isRow := inQuotes || !text.IsComment(line) && !(inHeader && text.IsPreamble(bytes.TrimRight(line, "\r\n")))
 			if isRow && text.Headerless() {
 				inHeader = false
@@ -62,13 +67,23 @@ func (f *file) cutOf(offset int64, text textfile.Options, onlyHeader bool) (c cu
 			if inQuotes {
 				continue
 			}
-			if c.end = offset; inHeader {
+			if c.end, quotedLines = offset, 0; inHeader {
 				c.header, inHeader = offset, !isRow
 			}
 		}
 		return nil
 	})
 	return c, err
+}
+
+// mostQuotedLines is more than any value in a log has.
+const mostQuotedLines = 1000
+
+// opensQuote reports whether a line's first quote is one that could close no field, since a letter or a digit follows it.
+func opensQuote(line, quote []byte, escape string) bool {
+	_, rest, _ := bytes.Cut(bytes.ReplaceAll(line, []byte(cmp.Or(escape, string(quote))+string(quote)), nil), quote)
+	next, _ := utf8.DecodeRune(rest)
+	return unicode.IsLetter(next) || unicode.IsDigit(next)
 }
 
 func hasOddQuotes(line, quote, escape []byte) bool {
@@ -132,7 +147,7 @@ func (f *file) reopened(s stream, hasLines bool) (stream, error) {
 		if hasLines && bytes.HasPrefix(first, []byte(end)) {
 			sum := resumed(s.Sum)
 			sum.Write([]byte(end))
-			s.Size, s.Closed, s.Stamp = s.Size+int64(len(end)), false, 0
+			s.Size, s.Lines, s.Closed, s.Stamp = s.Size+int64(len(end)), s.Lines+min(s.Lines, 1), false, 0
 			return f.described(s, sum)
 		}
 	}
@@ -149,6 +164,13 @@ func (f *file) copyTo(path string, s stream, limit int64, text textfile.Options)
 			return s, cmp.Or(err, errMoved)
 		}
 	}
+	lines := lineCounter(s.Lines)
+	if lines == 0 && s.Size > 0 {
+		if err := f.read(0, func(from io.Reader) error { _, err := io.Copy(&lines, io.LimitReader(from, s.Size)); return err }); err != nil {
+			return s, err
+		}
+	}
+	f.linesBefore = int64(lines) - int64(bytes.Count(header, []byte("\n")))
 	sum := resumed(s.Sum)
 	err := create(path, func(to io.Writer) error {
 		if _, err := to.Write(header); err != nil {
@@ -158,8 +180,8 @@ func (f *file) copyTo(path string, s stream, limit int64, text textfile.Options)
 			if limit >= 0 {
 				from = io.LimitReader(from, limit)
 			}
-			n, err := io.Copy(io.MultiWriter(to, sum), from)
-			s.Size += n
+			n, err := io.Copy(io.MultiWriter(to, sum, &lines), from)
+			s.Size, s.Lines = s.Size+n, int64(lines)
 			return err
 		})
 	})
@@ -167,6 +189,13 @@ func (f *file) copyTo(path string, s stream, limit int64, text textfile.Options)
 		return s, err
 	}
 	return f.described(s, sum)
+}
+
+type lineCounter int64
+
+func (c *lineCounter) Write(p []byte) (int, error) {
+	*c += lineCounter(bytes.Count(p, []byte("\n")))
+	return len(p), nil
 }
 
 // described gives a stream that has grown its hashes.

@@ -41,6 +41,8 @@ type file struct {
 	place int
 	// head has its first window, once that has been read.
 	head []byte
+	// linesBefore counts the lines that its copy lacks, once that has been made.
+	linesBefore int64
 
 	// The rest is set by inspect.
 	id         uint64

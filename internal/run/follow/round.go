@@ -35,8 +35,9 @@ type round struct {
 	next   state
 	folder string
 	// files and bytes count what the batch has.
-	files int
-	bytes int64
+	files     int
+	bytes     int64
+	originals map[string]load.Original
 
 	// claimed has the places of the streams that a file continues.
 	claimed map[int]bool
@@ -230,6 +231,7 @@ func (r *round) take(f *file) error {
 	}
 	if copied {
 		r.files, r.bytes = r.files+1, r.bytes+next.Size-s.Size
+		r.originals[path] = load.Original{Path: f.Path, LinesBefore: f.linesBefore}
 	}
 	if next.Stamp == 0 && f.Info.Size() > 0 && f.isDoubtful && r.now().Sub(f.changed()) >= copyWithin {
 		r.warnOnce(fmt.Sprintf("the last line of %s has no end, and its writer may not be done; it is loaded once it has one, or the file is renamed", f.Path))

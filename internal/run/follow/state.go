@@ -56,6 +56,8 @@ type stream struct {
 	Tail uint64 `cbor:"7,keyasint"`
 	// Closed says that no more rows can follow them, since they are no lines or end within one.
 	Closed bool `cbor:"8,keyasint,omitempty"`
+	// Lines counts their line breaks. It is zero in a state from before disk format 14.
+	Lines int64 `cbor:"10,keyasint,omitempty"`
 	// Missing is since when no file has had them.
 	Missing time.Time `cbor:"9,keyasint,omitzero"`
 }
@@ -96,7 +98,7 @@ func open(c Config) (f *follower, unlock func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	f = &follower{Config: c, now: time.Now, warned: map[string]bool{}}
+	f = &follower{Config: c, now: time.Now, warned: map[string]bool{}, tried: map[string]uint64{}}
 	// Closing alone would leave the lock with any child that has been forked and has yet to run its program.
 	unlock = func() {
 		_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)

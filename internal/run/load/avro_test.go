@@ -39,7 +39,7 @@ func TestAvroGivesTheValuesThatWereWrittenOrIsRefused(t *testing.T) {
 			"{a={'member0': 1, 'member1': NULL}, b={'member0': NULL, 'member1': t}, c=NULL} / ∅|[]|{}",
 		"xz":          `a.avro: its Avro header cannot be read (ocf: unknown codec "xz"`,
 		"recursive":   `a.avro: field "next": the record Row contains itself`,
-		"two-records": `a.avro: field "u": braid cannot read a union of two types that are alike`,
+		"two-records": "u STRUCT(A STRUCT(x INTEGER), B STRUCT(x INTEGER)) / {'A': {'x': 1}, 'B': NULL}",
 		"namesakes":   `a.avro: field "s": the fields "a" and "A" have one name`,
 		"far":         `a.avro: row 2: field "t": 9223372036854775807 is out of the range`,
 		"legacy":      `a.avro: it was written in the old calendar`,

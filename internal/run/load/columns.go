@@ -93,12 +93,17 @@ func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []ke
 }
 
 func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kernel.Inference) (_ Choice, err error) {
-	if len(inferred.Columns) == 0 {
+	if len(inferred.Columns) == 0 && !inferred.HasRejects {
 		return Choice{}, nil
 	}
+	hasRejects := piece.MayHaveRejects(target.Has)
+	target.Has = piece.Visible(target.Has)
 	l, columns := chooser{target, inferred, pool}, inferred.Columns
-	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers(), l.refuseChangedUnions(), l.refuseMixtures(), l.refuseDoubts()); err != nil && !l.Healing {
+	if err := cmp.Or(l.refuseReservedNames(), l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers(), l.refuseChangedUnions(), l.refuseMixtures(), l.refuseDoubts()); err != nil && !l.Healing {
 		return Choice{}, err
+	}
+	for i, c := range columns {
+		columns[i].Type = l.withUUIDsAsText(c)
 	}
 	declared := slices.Sorted(maps.Keys(l.Types))
 	for _, name := range declared {
@@ -123,15 +128,16 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 			}
 		}
 	}
-	if l.Healing { // it must have the flags of the load that it repeats, so it cannot be asked for --type
+	// A heal must have the flags of the load that it repeats, so it cannot be asked for --type. But it must reject what that load did.
+	if l.Healing && !hasRejects {
 		declared = nil
 		for _, c := range columns {
 			declared = append(declared, c.Name)
 		}
-	} else if err := l.refuseIdleDateFormat(columns); err != nil {
+	} else if err := l.refuseIdleDateFormat(columns); err != nil && !l.Healing {
 		return Choice{}, err
 	}
-	return Choice{columns, declared, l.gaps(), l.cuts(columns)}, nil
+	return l.withRejectColumns(Choice{columns, declared, l.gaps(), l.cuts(columns)})
 }
 
 // refuseStrangers finds a file that shares no column with the table or, if that is new, with the files that make it.
@@ -193,13 +199,16 @@ func (l chooser) gaps() (sentences []string) {
 	if i := slices.IndexFunc(l.Schemas, func(s kernel.Schema) bool { return s.Unended }); i >= 0 {
 		sentences = append(sentences, fmt.Sprintf("%s does not end with a line break; if it was cut short, its last value may be wrong", l.Schemas[i].Path))
 	}
+	if i := slices.IndexFunc(l.Schemas, func(s kernel.Schema) bool { return s.Head.EmptyFrom > 0 }); i >= 0 {
+		sentences = append(sentences, fmt.Sprintf("passed over the empty rows at the end of %s, from line %d; --trust-rows keeps such rows, as NULLs", l.Schemas[i].Path, l.Schemas[i].Head.EmptyFrom))
+	}
 	return sentences
 }
 
 // Changes has a sentence for the columns that a table gains, and one for each that gets another type.
 func Changes(before, after []piece.Column) (sentences []string) {
 	var added []piece.Column
-	for _, c := range after {
+	for _, c := range piece.Visible(after) {
 		if i := indexOf(before, c.Name); i < 0 {
 			added = append(added, c)
 		} else if before[i].Type != c.Type {

@@ -141,7 +141,7 @@ func (c *crew) ask(ctx context.Context, node string, t task) (*api.ReadFilesResp
 	patience := leastPatience
 	t.request.Node, t.request.Files = node, nil
 	for _, s := range t.sources {
-		t.request.Files = append(t.request.Files, &api.SharedFile{Path: s.real, Partition: s.partition, Size: s.info.Size(), Stamp: s.stamp, Hash: s.hash})
+		t.request.Files = append(t.request.Files, &api.SharedFile{Path: s.real, Partition: s.partition, Size: s.info.Size(), Stamp: s.stamp, Hash: s.hash, Name: s.trueName(), LinesBefore: s.original.LinesBefore})
 		patience += time.Duration(s.info.Size()>>20) * patiencePerMB
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)

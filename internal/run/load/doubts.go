@@ -41,7 +41,7 @@ func (l *loader) refuseIdleFlags() error {
 }
 
 func (l chooser) refuseDoubts() error {
-	if l.Text.TrustRows {
+	if l.Text.Trusts() {
 		return nil
 	}
 	var headed kernel.Schema // the first file whose header --columns replaces
@@ -116,7 +116,7 @@ func (l chooser) refuseIdleDateFormat(columns []piece.Column) error {
 func (l *loader) refuseCut(schemas []kernel.Schema) error {
 	const enoughFiles = 100
 	i := slices.IndexFunc(schemas, func(s kernel.Schema) bool { return s.Unended })
-	if i < 0 || l.Text.TrustRows {
+	if i < 0 || l.Text.Trusts() {
 		return nil
 	}
 	files, ended := 0, 0

@@ -57,7 +57,7 @@ func (f findings) addFiles(sources []*source) {
 
 // addUnsearched stands for rows that no file accounts for, so that loading just the good files beside them makes up for nothing.
 func (f findings) addUnsearched(by *finder, path string, partitions []string) {
-	p := f.in(strings.Join(partitions, "/"), path)
+	p := f.in(PartitionName(partitions), path)
 	p.Unsearched = append(p.Unsearched, &api.UnsearchedPath{Within: by.within(path), Name: printable(path), Present: isPresent(path)})
 }
 
@@ -76,7 +76,7 @@ func (f findings) addArguments(by *finder, paths []string) {
 		case skipHiddenPath(path, len(paths) == 1) && origin.CheckFinished(path) == nil: // the search will pass over it, and so would a repeat's
 		case by.text.Excludes(filepath.Base(path)):
 		case err == nil && info.Mode().IsRegular() && by.knowsFormat(path):
-			files = append(files, &source{path: path, real: resolved(path), partition: strings.Join(partitionsAbove(path), "/"), info: info})
+			files = append(files, &source{path: path, real: resolved(path), partition: PartitionName(partitionsAbove(path)), info: info})
 		default:
 			f.addUnsearched(by, path, partitionsOf(path, partitionsAbove(path)))
 		}
@@ -99,7 +99,7 @@ func (f findings) addSearch(found *finder) {
 				newest[folder] = newestBelow(folder, t.partitions, found.sources)
 			}
 			if err == nil && found.isMisnamed(t.path, info) {
-				files = append(files, &source{path: t.path, real: resolved(t.path), partition: strings.Join(newest[folder], "/"), info: info})
+				files = append(files, &source{path: t.path, real: resolved(t.path), partition: PartitionName(newest[folder]), info: info})
 			} else {
 				f.addUnsearched(found, t.path, newest[folder])
 			}
@@ -207,7 +207,7 @@ func attemptedIn(attempts string) (all [][]string) {
 // newestBelow gives the partitions of a stray file, such as a README, in a folder that has some partitions above it. If
 // the folder has folders of dates, the file is in none of them, and is counted with the newest and not with all of history.
 func newestBelow(folder string, above []string, sources []*source) []string {
-	own := strings.Join(above, "/")
+	own := PartitionName(above)
 	if _, dated := period.Parse(own); dated {
 		return above
 	}

@@ -57,6 +57,8 @@ type Spec struct {
 	Replace bool
 	// DropUnmatched lets it do so although some of the old files have no new version.
 	DropUnmatched bool
+	// Originals has, by path, the files of which some of the Paths are partial copies.
+	Originals map[string]Original
 	// Loader names the commands that see the same files at the same paths; see DefaultLoader. A command without one makes good
 	// only the failed loads whose very files it loads.
 	Loader string
@@ -79,6 +81,8 @@ type Progress struct {
 	Rows       int64  `json:"rows"`
 	Bytes      int64  `json:"bytes"`          // of the splits
 	Load       string `json:"load,omitempty"` // the id of the load that added them
+	// Rejected counts the lines that were set aside. They are not among the Rows.
+	Rejected int64 `json:"rejected,omitempty"`
 	// Of the new files, ResumedFiles had been stored by an interrupted load, and NodeFiles were converted by the site's nodes.
 	ResumedFiles int `json:"resumed_files,omitempty"`
 	NodeFiles    int `json:"node_files,omitempty"`
@@ -96,7 +100,7 @@ type Progress struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
-// Files loads files at the client's site: all that are new, or none. Those that the site's nodes do not
+// Files loads files at the client's site: all that are new, or none but for a Held. Those that the site's nodes do not
 // convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
 	done, left, err := runOnce(ctx, c, pool, spec, "")
@@ -115,7 +119,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 func (p Progress) plus(more Progress) Progress {
 	p.Files, p.InputBytes, p.Splits, p.Rows, p.Bytes = p.Files+more.Files, p.InputBytes+more.InputBytes, p.Splits+more.Splits, p.Rows+more.Rows, p.Bytes+more.Bytes
 	p.HealedFiles, p.HealedRows, p.Load = p.HealedFiles+more.HealedFiles, p.HealedRows+more.HealedRows, cmp.Or(p.Load, more.Load)
-	if more.Files > 0 {
+	if p.Rejected += more.Rejected; more.Files > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d of the files came while this command ran, and are in %s", more.Files, more.Load))
 	}
 	return p
@@ -140,6 +144,9 @@ func loadAnnounced(ctx context.Context, notice *notice, pool *kernel.Pool, spec 
 	if err != nil {
 		return Progress{}, err
 	}
+	for _, s := range sources {
+		s.original = spec.Originals[s.path]
+	}
 	if spec.Replace {
 		if err := spec.refuseHalfReplacement(sources); err != nil {
 			return Progress{}, err
@@ -157,15 +164,17 @@ func loadAnnounced(ctx context.Context, notice *notice, pool *kernel.Pool, spec 
 	if err := cmd.describe(ctx, sources); err != nil {
 		return Progress{}, err
 	}
-	if err := refuseTwins(sources); err != nil {
+	if err := refuseTwins(sources); err != nil && !spec.Text.SkipDuplicates {
 		return Progress{}, err
 	}
 	if err := notice.awaitNarrowing(); err != nil {
 		return Progress{}, err
 	}
-	done, err := cmd.load(ctx, sources, Progress{Skipped: len(sources), Notes: found.notes()})
+	done, err := cmd.loadSoundPartitions(ctx, sources, Progress{Notes: found.notes()})
 	if err == nil {
 		cmd.receipts.settle(ctx, c)
+	} else if hint := HowToReject(err, spec.Text); hint != "" {
+		err = fmt.Errorf("%w%s", err, hint)
 	}
 	done.Notes = slices.Concat(done.Notes, cmd.crew.notes())
 	return done, err
@@ -191,6 +200,10 @@ type command struct {
 	receipts  *receiptBook
 	extent    textfile.Extent
 	announced *notice
+	// leavesSome says that it will fail for some partitions, whatever becomes of the others.
+	leavesSome bool
+	// extendsTable says that the table had columns when the command last offered its files.
+	extendsTable bool
 }
 
 func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
@@ -268,7 +281,7 @@ type loader struct {
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
 	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced.command, l.progress.HealedFiles > 0
-	if !offer.HasHealed { // after a heal, only the rest of the files are offered
+	if !offer.HasHealed && !l.leavesSome { // or else only some of the files are offered
 		offer.Covered = l.announced.found.covered(l.announced.paths)
 	}
 	if offer.Present, err = presentBeside(all, l.Append); err != nil {
@@ -283,12 +296,14 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	l.note(func(p *Progress) {
 		p.Skipped, p.Expired, p.Notes = p.Skipped-int(l.open.Expired), p.Expired+int(l.open.Expired), slices.Concat(p.Notes, l.open.Notes)
 	})
-	if l.open.Load == nil {
+	if l.extendsTable = len(l.open.Columns) > 0; l.open.Load == nil {
 		return nil
 	}
 	if l.open.Heals { // these files were accepted before, perhaps by a release with fewer doubts
 		l.command = new(*l.command)
-		l.Text.TrustRows = true
+		if l.Text.Accepted = true; piece.MayHaveRejects(api.Columns(l.open.Columns)) {
+			l.Text.MaxRejects = "100%" // the site checks that as many rows come of it
+		}
 	}
 	l.receipts.begin(l.open.Load.Id)
 	holding, release := context.WithCancel(ctx)
@@ -338,6 +353,9 @@ func (l *loader) malformed(ctx context.Context, sources []*source) error {
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
+	if l.leavesSome && len(l.open.Columns) == 0 {
+		return errNewTable
+	}
 	if err := cmp.Or(l.refuseExcludedRows(l.open.UnmatchedFiles), l.announced.refuseSecondReplacement(l.open.ReplacedRows)); err != nil {
 		return err
 	}
@@ -362,7 +380,7 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 	if err := cmp.Or(err, l.announced.telling.Wait()); err != nil {
 		return err
 	}
-	l.open.EndsCommand, l.open.Allows = !l.open.Heals, l.chosen.Widenings(takeWidenings(splits))
+	l.open.EndsCommand, l.open.Allows = !l.open.Heals && !l.leavesSome, l.chosen.Widenings(takeWidenings(splits))
 	err = l.open.Commit(ctx, l.columns(), splits)
 	if code := connect.CodeOf(err); connect.IsWireError(err) && (code == connect.CodeAborted || code == connect.CodeInvalidArgument) {
 		return overtaken{err}
@@ -436,7 +454,8 @@ func (l *loader) record(b *batch, count func(*Progress)) {
 			p.DoneBytes += s.info.Size()
 		}
 		for _, split := range b.splits {
-			p.Splits, p.Rows, p.Bytes = p.Splits+1, p.Rows+split.Rows, p.Bytes+split.File.GetSize()
+			rejected := rejectedIn(split)
+			p.Splits, p.Rows, p.Rejected, p.Bytes = p.Splits+1, p.Rows+split.Rows-rejected, p.Rejected+rejected, p.Bytes+split.File.GetSize()
 		}
 		count(p)
 	})

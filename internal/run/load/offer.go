@@ -13,6 +13,7 @@ import (
 // offer asks to load some of the spec's files.
 func (spec Spec) offer(sources []*source) *api.BeginLoadRequest {
 	req := &api.BeginLoadRequest{Table: spec.Table, Options: spec.options(), Append: spec.Append, SkipLoaded: spec.SkipLoaded, DropUnmatched: spec.DropUnmatched}
+	req.SkipDuplicates = spec.Text.SkipDuplicates
 	for _, s := range sources {
 		req.Sources = append(req.Sources, &api.Source{Id: s.id[:], Partition: s.partition, Fingerprint: s.fingerprint, Path: strings.ToValidUTF8(s.path, "?")})
 	}
@@ -38,7 +39,7 @@ func namedPartitions(paths []string, sources []*source) []string {
 	named := map[string]bool{}
 	for _, path := range paths {
 		if path, err := filepath.Abs(path); err == nil && IsPartition(filepath.Base(path)) && !slices.ContainsFunc(sources, func(s *source) bool { return s.path == path }) {
-			named[strings.Join(append(partitionsAbove(path), filepath.Base(path)), "/")] = true
+			named[PartitionName(append(partitionsAbove(path), filepath.Base(path)))] = true
 		}
 	}
 	folders := slices.Collect(maps.Keys(named))

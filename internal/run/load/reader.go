@@ -114,7 +114,7 @@ func (r *Reader) fetch(ctx context.Context, files []*api.SharedFile, format, dir
 		if len(f.Hash) > 0 && !bytes.Equal(f.Hash, fetched.Hash[:]) {
 			return nil, nil, fmt.Errorf("read %s: %w", f.Path, origin.ErrOtherFile)
 		}
-		copies, all = append(copies, kernel.Source{Path: local, Partition: f.Partition}), append(all, fetched)
+		copies, all = append(copies, kernel.Source{Path: local, Partition: f.Partition, Name: f.Name, LinesBefore: f.LinesBefore}), append(all, fetched)
 	}
 	return copies, all, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -35,8 +36,9 @@ type source struct {
 	hash        []byte // the SHA-256 of its bytes
 	unreadable  error  // why it has none of those, if it was tried
 	// stamp is set if the site's nodes may read it, and found once one has.
-	stamp string
-	found nodeFindings
+	stamp    string
+	found    nodeFindings
+	original Original
 }
 
 func (s *source) weight() int64 { return weight(s.path, s.format, s.info.Size()) }
@@ -56,7 +58,7 @@ func (s *source) inode() uint32 {
 
 func forKernel(sources []*source) (list []kernel.Source) {
 	for _, s := range sources {
-		list = append(list, kernel.Source{Path: s.path, Partition: s.partition})
+		list = append(list, kernel.Source{Path: s.path, Partition: s.partition, Name: s.trueName(), LinesBefore: s.original.LinesBefore})
 	}
 	return list
 }
@@ -208,6 +210,19 @@ func partitionsAbove(path string) []string {
 	return nil
 }
 
+// azureHour matches the folders of Azure's diagnostic logs, whose last stands for a minute and not for the month.
+var azureHour = regexp.MustCompile(`^(.*/)?(y=\d{4}/m=\d\d/d=\d\d/h=\d\d)/m=\d\d(/.*)?$`)
+
+// PartitionName joins some folders named column=value. In Azure's layout two of them give no column: the minute, since a file has a whole
+// hour, and resourceId=, whose value lies in the plain folders below it and in each row.
+func PartitionName(folders []string) string {
+	name := strings.Join(folders, "/")
+	if !strings.Contains(name, "/h=") || !azureHour.MatchString(name) {
+		return name
+	}
+	return strings.Replace(azureHour.ReplaceAllString(name, "$1$2$3"), "resourceId=/", "", 1)
+}
+
 // IsPartition reports whether a folder's name is of the form column=value.
 func IsPartition(name string) bool { return strings.Index(name, "=") > 0 }
 
@@ -284,7 +299,7 @@ func (f *finder) add(path string, partitions []string) error {
 	if err := cmp.Or(err, f.commits.Check(path), f.commits.Check(real)); err != nil {
 		return err
 	}
-	f.sources = append(f.sources, &source{path: path, real: real, partition: strings.Join(partitions, "/"), info: info, format: format})
+	f.sources = append(f.sources, &source{path: path, real: real, partition: PartitionName(partitions), info: info, format: format})
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
 	"braid/internal/decide/access"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
@@ -214,7 +215,7 @@ func (s *Service) lookUp(ctx context.Context, spec ledger.Spec, current bool) (_
 
 // relationOf describes a table, which is the job's output unless the job is zero.
 func relationOf(t tabledb.Table, j ledger.Job) *api.Relation {
-	r := &api.Relation{Schema: syntax.Schema, Name: t.Name, Kind: api.Relation_TABLE, Columns: each(t.Columns, columnOf)}
+	r := &api.Relation{Schema: syntax.Schema, Name: t.Name, Kind: api.Relation_TABLE, Columns: each(piece.Visible(t.Columns), columnOf)}
 	if j.ID != "" {
 		r.Kind, r.Job, r.Owner = api.Relation_OUTPUT, string(j.ID), j.User
 	}

@@ -125,7 +125,7 @@ func (s *Service) silentLoads(ctx context.Context, table string, waiver tabledb.
 const maxOptions = 64 << 10
 
 func parseIntent(req *api.BeginLoadRequest) (tabledb.Intent, error) {
-	intent := tabledb.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, Replace: slices.Sorted(slices.Values(req.Replace)), DropUnmatched: req.DropUnmatched}
+	intent := tabledb.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, SkipDuplicates: req.SkipDuplicates, Replace: slices.Sorted(slices.Values(req.Replace)), DropUnmatched: req.DropUnmatched}
 	switch {
 	case len(req.Options) > maxOptions:
 		return intent, invalid("a load's options may have at most %d bytes", maxOptions)

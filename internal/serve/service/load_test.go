@@ -141,7 +141,7 @@ func TestAFailedLoadAddsNothingAndNamesTheCause(t *testing.T) {
 	split := must(c.pool.Convert(c.ctx, kernel.Conversion{Sources: []kernel.Source{{Path: write(t.TempDir(), "w.csv", "kg\nheavy\n") + "/w.csv"}}, Columns: words, Dir: t.TempDir()}))
 	must(0, os.Rename(split[0].Path, filepath.Join(clash, "words.parquet")))
 	for dir, want := range map[string][]string{
-		write(t.TempDir(), "day=1/good.csv", "kg\n2\n", "day=2/bad.csv", "kg\n3\nheavy\n"): {"bad.csv", "line 3", "correct the file"},
+		write(t.TempDir(), "day=1/good.csv", "kg\n2\n", "day=1/bad.csv", "kg\n3\nheavy\n"): {"bad.csv", "line 3", "correct the file"},
 		write(t.TempDir(), "good.csv", "kg\n2\n", "notes.txt", "?"):                        {"notes.txt", "format"},
 		clash: {"words.parquet", `"kg" is VARCHAR, but BIGINT`, "--type"},
 	} {

@@ -123,7 +123,7 @@ func tableLoadOf(load tabledb.Load) *api.TableLoad {
 	sum := load.Sum()
 	entry := &api.TableLoad{
 		Id: string(load.ID), Site: string(load.Site), Began: timeOf(load.Began), Options: load.Options, Attached: load.Attached != 0,
-		Files: int64(sum.Files), Rows: sum.Rows, Bytes: sum.Bytes,
+		Files: int64(sum.Files), Rows: sum.TrueRows(), Bytes: sum.Bytes,
 	}
 	if load.Origin() != load.Site {
 		entry.Origin = string(load.Origin())
@@ -242,7 +242,7 @@ func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.Re
 	if err != nil {
 		return nil, err
 	}
-	res := &api.RevertResponse{Rows: back.Rows}
+	res := &api.RevertResponse{Rows: back.TrueRows()}
 	res.Readers, _ = s.readersOfReverted(ctx, req.Table, piece.Owner(req.Load)) // the revert stands, and the client says that the list may be short
 	return res, nil
 }

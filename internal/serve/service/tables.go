@@ -46,7 +46,7 @@ func (s *Service) Tables(ctx context.Context, req *api.TablesRequest) (*api.Tabl
 }
 
 func tableOf(t tabledb.Table) *api.Table {
-	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy, Irregular: t.Irregular}
+	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(piece.Visible(t.Columns), columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy, Irregular: t.Irregular}
 	table.Date, table.RetentionDays, table.RetentionBy = t.Date, int32(t.Retention.Days), t.Retention.By
 	if expired := t.Retention.Expired; len(expired) > 0 {
 		table.ExpiredUpTo = expired[len(expired)-1].Partition

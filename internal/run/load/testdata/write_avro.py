@@ -51,3 +51,8 @@ for branches in (["long", "string"], ["long", "double", "string"], ["long", "str
     values = {"int": 4, "long": 5, "double": 1.5, "string": "off"}
     write("-".join(branches), {"v": branches}, *([(branch, values[branch])] for branch in branches))
 write("string", {"v": "string"}, ["on"])
+scan, payment, kind = record("Scan", kg="long"), record("Payment", card="string"), {"type": "enum", "name": "Kind", "symbols": ["lost"]}
+events = [("freight.Scan", {"kg": 7})], [("freight.Payment", {"card": "x"})], [("freight.Kind", "lost")], [("string", "lost")], [None]
+write("events", {"u": ["null", scan, payment, kind, "string"]}, *events)
+write("events-reordered", {"first": scan, "u": [payment, "Scan"]}, [{"kg": 1}, ("freight.Scan", {"kg": 8})])
+write("bignumeric", {"price": logical("bytes", "decimal", precision=77, scale=38)}, [Decimal("-12.5")], [Decimal(3)])

@@ -1,0 +1,17 @@
+package tabledb
+
+// RejectedIn counts the rejected lines of some loads, by partition.
+func RejectedIn(loads []Load) map[string]int64 {
+	counts := map[string]int64{}
+	for i := range loads {
+		for j := range loads[i].Partitions {
+			if p := &loads[i].Partitions[j]; p.Rejected > 0 {
+				counts[p.Name] += p.Rejected
+			}
+		}
+	}
+	return counts
+}
+
+// TrueRows leaves out the rejected lines, which Rows counts since the splits have them as rows.
+func (p Partition) TrueRows() int64 { return p.Rows - p.Rejected }
