@@ -143,6 +143,17 @@ const (
 	BraidRemoveProcedure = "/braid.v1.Braid/Remove"
 	// BraidDeclareLostProcedure is the fully-qualified name of the Braid's DeclareLost RPC.
 	BraidDeclareLostProcedure = "/braid.v1.Braid/DeclareLost"
+	// BraidEnvironmentsProcedure is the fully-qualified name of the Braid's Environments RPC.
+	BraidEnvironmentsProcedure = "/braid.v1.Braid/Environments"
+	// BraidBeginEnvironmentProcedure is the fully-qualified name of the Braid's BeginEnvironment RPC.
+	BraidBeginEnvironmentProcedure = "/braid.v1.Braid/BeginEnvironment"
+	// BraidPutEnvironmentChunkProcedure is the fully-qualified name of the Braid's PutEnvironmentChunk
+	// RPC.
+	BraidPutEnvironmentChunkProcedure = "/braid.v1.Braid/PutEnvironmentChunk"
+	// BraidAddEnvironmentProcedure is the fully-qualified name of the Braid's AddEnvironment RPC.
+	BraidAddEnvironmentProcedure = "/braid.v1.Braid/AddEnvironment"
+	// BraidRemoveEnvironmentProcedure is the fully-qualified name of the Braid's RemoveEnvironment RPC.
+	BraidRemoveEnvironmentProcedure = "/braid.v1.Braid/RemoveEnvironment"
 )
 
 // BraidClient is a client for the braid.v1.Braid service.
@@ -258,6 +269,16 @@ type BraidClient interface {
 	Remove(context.Context, *RemoveRequest) (*Done, error)
 	// DeclareLost has a dark site's outputs copied again at once. It holds until the site returns.
 	DeclareLost(context.Context, *DeclareLostRequest) (*Done, error)
+	// Environments lists those of Python functions.
+	Environments(context.Context, *EnvironmentsRequest) (*EnvironmentsResponse, error)
+	// BeginEnvironment records a build. Send each of its chunks to one site, and then call AddEnvironment there.
+	BeginEnvironment(context.Context, *BeginEnvironmentRequest) (*Environment, error)
+	// PutEnvironmentChunk is PutSplit, with the build as the load's id.
+	PutEnvironmentChunk(context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error)
+	// AddEnvironment has the other sites copy a build, and then points its name at it. Call it until none is copying.
+	AddEnvironment(context.Context, *AddEnvironmentRequest) (*AddEnvironmentResponse, error)
+	// RemoveEnvironment removes a name, if it still points to the given build.
+	RemoveEnvironment(context.Context, *RemoveEnvironmentRequest) (*Done, error)
 }
 
 // NewBraidClient constructs a client for the braid.v1.Braid service. By default, it uses the
@@ -595,65 +616,100 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("DeclareLost")),
 			connect.WithClientOptions(opts...),
 		),
+		environments: connect.NewClient[EnvironmentsRequest, EnvironmentsResponse](
+			httpClient,
+			baseURL+BraidEnvironmentsProcedure,
+			connect.WithSchema(braidMethods.ByName("Environments")),
+			connect.WithClientOptions(opts...),
+		),
+		beginEnvironment: connect.NewClient[BeginEnvironmentRequest, Environment](
+			httpClient,
+			baseURL+BraidBeginEnvironmentProcedure,
+			connect.WithSchema(braidMethods.ByName("BeginEnvironment")),
+			connect.WithClientOptions(opts...),
+		),
+		putEnvironmentChunk: connect.NewClient[PutSplitRequest, PutSplitResponse](
+			httpClient,
+			baseURL+BraidPutEnvironmentChunkProcedure,
+			connect.WithSchema(braidMethods.ByName("PutEnvironmentChunk")),
+			connect.WithClientOptions(opts...),
+		),
+		addEnvironment: connect.NewClient[AddEnvironmentRequest, AddEnvironmentResponse](
+			httpClient,
+			baseURL+BraidAddEnvironmentProcedure,
+			connect.WithSchema(braidMethods.ByName("AddEnvironment")),
+			connect.WithClientOptions(opts...),
+		),
+		removeEnvironment: connect.NewClient[RemoveEnvironmentRequest, Done](
+			httpClient,
+			baseURL+BraidRemoveEnvironmentProcedure,
+			connect.WithSchema(braidMethods.ByName("RemoveEnvironment")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // braidClient implements BraidClient.
 type braidClient struct {
-	submit       *connect.Client[SubmitRequest, Job]
-	jobs         *connect.Client[JobsRequest, Job]
-	getJob       *connect.Client[JobRequest, Job]
-	status       *connect.Client[JobRequest, JobStatus]
-	watch        *connect.Client[WatchRequest, JobStatus]
-	history      *connect.Client[HistoryRequest, JobStatus]
-	forecast     *connect.Client[ForecastRequest, ForecastResponse]
-	explain      *connect.Client[ExplainRequest, Explanation]
-	tablesRead   *connect.Client[TablesReadRequest, TableNames]
-	cancel       *connect.Client[ChangeRequest, Change]
-	retry        *connect.Client[ChangeRequest, Change]
-	getOutput    *connect.Client[OutputRequest, Output]
-	readPart     *connect.Client[ReadPartRequest, Chunk]
-	planRead     *connect.Client[PlanReadRequest, ReadPlan]
-	selectPart   *connect.Client[SelectPartRequest, SelectedPart]
-	tables       *connect.Client[TablesRequest, TablesResponse]
-	catalog      *connect.Client[CatalogRequest, CatalogResponse]
-	grants       *connect.Client[GrantsRequest, GrantsResponse]
-	declare      *connect.Client[DeclareRequest, Done]
-	restrict     *connect.Client[RestrictRequest, RestrictResponse]
-	copyBy       *connect.Client[CopyByRequest, Done]
-	release      *connect.Client[ReleaseRequest, Done]
-	retain       *connect.Client[RetainRequest, Done]
-	seal         *connect.Client[SealRequest, Done]
-	drop         *connect.Client[DropRequest, Done]
-	loads        *connect.Client[LoadsRequest, LoadsResponse]
-	revert       *connect.Client[RevertRequest, RevertResponse]
-	attach       *connect.Client[AttachRequest, AttachResponse]
-	detach       *connect.Client[DetachRequest, Done]
-	announceLoad *connect.Client[AnnounceLoadRequest, Load]
-	forgo        *connect.Client[ForgoRequest, Done]
-	beginLoad    *connect.Client[BeginLoadRequest, BeginLoadResponse]
-	putSplit     *connect.Client[PutSplitRequest, PutSplitResponse]
-	reuseSplits  *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
-	readers      *connect.Client[ReadersRequest, ReadersResponse]
-	readFiles    *connect.Client[ReadFilesRequest, ReadFilesResponse]
-	listSplits   *connect.Client[ListSplitsRequest, File]
-	commitLoad   *connect.Client[CommitLoadRequest, Done]
-	renewLoad    *connect.Client[Load, Done]
-	abortLoad    *connect.Client[AbortLoadRequest, Done]
-	keep         *connect.Client[Policy, Policy]
-	backup       *connect.Client[BackupRequest, Chunk]
-	backupSaved  *connect.Client[BackupSavedRequest, Done]
-	users        *connect.Client[UsersRequest, UsersResponse]
-	setUser      *connect.Client[SetUserRequest, Done]
-	revokeUser   *connect.Client[RevokeUserRequest, Done]
-	capPriority  *connect.Client[CapPriorityRequest, Done]
-	giveName     *connect.Client[GiveNameRequest, Done]
-	nodes        *connect.Client[NodesRequest, NodesResponse]
-	doctor       *connect.Client[DoctorRequest, DoctorResponse]
-	invite       *connect.Client[InviteRequest, Invitation]
-	drain        *connect.Client[DrainRequest, DrainResponse]
-	remove       *connect.Client[RemoveRequest, Done]
-	declareLost  *connect.Client[DeclareLostRequest, Done]
+	submit              *connect.Client[SubmitRequest, Job]
+	jobs                *connect.Client[JobsRequest, Job]
+	getJob              *connect.Client[JobRequest, Job]
+	status              *connect.Client[JobRequest, JobStatus]
+	watch               *connect.Client[WatchRequest, JobStatus]
+	history             *connect.Client[HistoryRequest, JobStatus]
+	forecast            *connect.Client[ForecastRequest, ForecastResponse]
+	explain             *connect.Client[ExplainRequest, Explanation]
+	tablesRead          *connect.Client[TablesReadRequest, TableNames]
+	cancel              *connect.Client[ChangeRequest, Change]
+	retry               *connect.Client[ChangeRequest, Change]
+	getOutput           *connect.Client[OutputRequest, Output]
+	readPart            *connect.Client[ReadPartRequest, Chunk]
+	planRead            *connect.Client[PlanReadRequest, ReadPlan]
+	selectPart          *connect.Client[SelectPartRequest, SelectedPart]
+	tables              *connect.Client[TablesRequest, TablesResponse]
+	catalog             *connect.Client[CatalogRequest, CatalogResponse]
+	grants              *connect.Client[GrantsRequest, GrantsResponse]
+	declare             *connect.Client[DeclareRequest, Done]
+	restrict            *connect.Client[RestrictRequest, RestrictResponse]
+	copyBy              *connect.Client[CopyByRequest, Done]
+	release             *connect.Client[ReleaseRequest, Done]
+	retain              *connect.Client[RetainRequest, Done]
+	seal                *connect.Client[SealRequest, Done]
+	drop                *connect.Client[DropRequest, Done]
+	loads               *connect.Client[LoadsRequest, LoadsResponse]
+	revert              *connect.Client[RevertRequest, RevertResponse]
+	attach              *connect.Client[AttachRequest, AttachResponse]
+	detach              *connect.Client[DetachRequest, Done]
+	announceLoad        *connect.Client[AnnounceLoadRequest, Load]
+	forgo               *connect.Client[ForgoRequest, Done]
+	beginLoad           *connect.Client[BeginLoadRequest, BeginLoadResponse]
+	putSplit            *connect.Client[PutSplitRequest, PutSplitResponse]
+	reuseSplits         *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
+	readers             *connect.Client[ReadersRequest, ReadersResponse]
+	readFiles           *connect.Client[ReadFilesRequest, ReadFilesResponse]
+	listSplits          *connect.Client[ListSplitsRequest, File]
+	commitLoad          *connect.Client[CommitLoadRequest, Done]
+	renewLoad           *connect.Client[Load, Done]
+	abortLoad           *connect.Client[AbortLoadRequest, Done]
+	keep                *connect.Client[Policy, Policy]
+	backup              *connect.Client[BackupRequest, Chunk]
+	backupSaved         *connect.Client[BackupSavedRequest, Done]
+	users               *connect.Client[UsersRequest, UsersResponse]
+	setUser             *connect.Client[SetUserRequest, Done]
+	revokeUser          *connect.Client[RevokeUserRequest, Done]
+	capPriority         *connect.Client[CapPriorityRequest, Done]
+	giveName            *connect.Client[GiveNameRequest, Done]
+	nodes               *connect.Client[NodesRequest, NodesResponse]
+	doctor              *connect.Client[DoctorRequest, DoctorResponse]
+	invite              *connect.Client[InviteRequest, Invitation]
+	drain               *connect.Client[DrainRequest, DrainResponse]
+	remove              *connect.Client[RemoveRequest, Done]
+	declareLost         *connect.Client[DeclareLostRequest, Done]
+	environments        *connect.Client[EnvironmentsRequest, EnvironmentsResponse]
+	beginEnvironment    *connect.Client[BeginEnvironmentRequest, Environment]
+	putEnvironmentChunk *connect.Client[PutSplitRequest, PutSplitResponse]
+	addEnvironment      *connect.Client[AddEnvironmentRequest, AddEnvironmentResponse]
+	removeEnvironment   *connect.Client[RemoveEnvironmentRequest, Done]
 }
 
 // Submit calls braid.v1.Braid.Submit.
@@ -1114,6 +1170,47 @@ func (c *braidClient) DeclareLost(ctx context.Context, req *DeclareLostRequest) 
 	return nil, err
 }
 
+// Environments calls braid.v1.Braid.Environments.
+func (c *braidClient) Environments(ctx context.Context, req *EnvironmentsRequest) (*EnvironmentsResponse, error) {
+	response, err := c.environments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BeginEnvironment calls braid.v1.Braid.BeginEnvironment.
+func (c *braidClient) BeginEnvironment(ctx context.Context, req *BeginEnvironmentRequest) (*Environment, error) {
+	response, err := c.beginEnvironment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PutEnvironmentChunk calls braid.v1.Braid.PutEnvironmentChunk.
+func (c *braidClient) PutEnvironmentChunk(ctx context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error) {
+	return c.putEnvironmentChunk.CallClientStreamSimple(ctx)
+}
+
+// AddEnvironment calls braid.v1.Braid.AddEnvironment.
+func (c *braidClient) AddEnvironment(ctx context.Context, req *AddEnvironmentRequest) (*AddEnvironmentResponse, error) {
+	response, err := c.addEnvironment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveEnvironment calls braid.v1.Braid.RemoveEnvironment.
+func (c *braidClient) RemoveEnvironment(ctx context.Context, req *RemoveEnvironmentRequest) (*Done, error) {
+	response, err := c.removeEnvironment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BraidHandler is an implementation of the braid.v1.Braid service.
 type BraidHandler interface {
 	// Submit plans a job, to refuse bad SQL, and records it.
@@ -1227,6 +1324,16 @@ type BraidHandler interface {
 	Remove(context.Context, *RemoveRequest) (*Done, error)
 	// DeclareLost has a dark site's outputs copied again at once. It holds until the site returns.
 	DeclareLost(context.Context, *DeclareLostRequest) (*Done, error)
+	// Environments lists those of Python functions.
+	Environments(context.Context, *EnvironmentsRequest) (*EnvironmentsResponse, error)
+	// BeginEnvironment records a build. Send each of its chunks to one site, and then call AddEnvironment there.
+	BeginEnvironment(context.Context, *BeginEnvironmentRequest) (*Environment, error)
+	// PutEnvironmentChunk is PutSplit, with the build as the load's id.
+	PutEnvironmentChunk(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error)
+	// AddEnvironment has the other sites copy a build, and then points its name at it. Call it until none is copying.
+	AddEnvironment(context.Context, *AddEnvironmentRequest) (*AddEnvironmentResponse, error)
+	// RemoveEnvironment removes a name, if it still points to the given build.
+	RemoveEnvironment(context.Context, *RemoveEnvironmentRequest) (*Done, error)
 }
 
 // NewBraidHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -1560,6 +1667,36 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("DeclareLost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidEnvironmentsHandler := connect.NewUnaryHandlerSimple(
+		BraidEnvironmentsProcedure,
+		svc.Environments,
+		connect.WithSchema(braidMethods.ByName("Environments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidBeginEnvironmentHandler := connect.NewUnaryHandlerSimple(
+		BraidBeginEnvironmentProcedure,
+		svc.BeginEnvironment,
+		connect.WithSchema(braidMethods.ByName("BeginEnvironment")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidPutEnvironmentChunkHandler := connect.NewClientStreamHandlerSimple(
+		BraidPutEnvironmentChunkProcedure,
+		svc.PutEnvironmentChunk,
+		connect.WithSchema(braidMethods.ByName("PutEnvironmentChunk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidAddEnvironmentHandler := connect.NewUnaryHandlerSimple(
+		BraidAddEnvironmentProcedure,
+		svc.AddEnvironment,
+		connect.WithSchema(braidMethods.ByName("AddEnvironment")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidRemoveEnvironmentHandler := connect.NewUnaryHandlerSimple(
+		BraidRemoveEnvironmentProcedure,
+		svc.RemoveEnvironment,
+		connect.WithSchema(braidMethods.ByName("RemoveEnvironment")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/braid.v1.Braid/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BraidSubmitProcedure:
@@ -1670,6 +1807,16 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidRemoveHandler.ServeHTTP(w, r)
 		case BraidDeclareLostProcedure:
 			braidDeclareLostHandler.ServeHTTP(w, r)
+		case BraidEnvironmentsProcedure:
+			braidEnvironmentsHandler.ServeHTTP(w, r)
+		case BraidBeginEnvironmentProcedure:
+			braidBeginEnvironmentHandler.ServeHTTP(w, r)
+		case BraidPutEnvironmentChunkProcedure:
+			braidPutEnvironmentChunkHandler.ServeHTTP(w, r)
+		case BraidAddEnvironmentProcedure:
+			braidAddEnvironmentHandler.ServeHTTP(w, r)
+		case BraidRemoveEnvironmentProcedure:
+			braidRemoveEnvironmentHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1893,4 +2040,24 @@ func (UnimplementedBraidHandler) Remove(context.Context, *RemoveRequest) (*Done,
 
 func (UnimplementedBraidHandler) DeclareLost(context.Context, *DeclareLostRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.DeclareLost is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Environments(context.Context, *EnvironmentsRequest) (*EnvironmentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Environments is not implemented"))
+}
+
+func (UnimplementedBraidHandler) BeginEnvironment(context.Context, *BeginEnvironmentRequest) (*Environment, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.BeginEnvironment is not implemented"))
+}
+
+func (UnimplementedBraidHandler) PutEnvironmentChunk(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.PutEnvironmentChunk is not implemented"))
+}
+
+func (UnimplementedBraidHandler) AddEnvironment(context.Context, *AddEnvironmentRequest) (*AddEnvironmentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AddEnvironment is not implemented"))
+}
+
+func (UnimplementedBraidHandler) RemoveEnvironment(context.Context, *RemoveEnvironmentRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.RemoveEnvironment is not implemented"))
 }

@@ -4471,7 +4471,9 @@ type Relation struct {
 	// The partition columns of a created table.
 	PartitionBy []string `protobuf:"bytes,11,rep,name=partition_by,json=partitionBy,proto3" json:"partition_by,omitempty"`
 	// How many statements have written to a created table since its job.
-	Writes        int64 `protobuf:"varint,12,opt,name=writes,proto3" json:"writes,omitempty"`
+	Writes int64 `protobuf:"varint,12,opt,name=writes,proto3" json:"writes,omitempty"`
+	// The macro is a Python function.
+	Python        bool `protobuf:"varint,440,opt,name=python,proto3" json:"python,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4602,6 +4604,13 @@ func (x *Relation) GetWrites() int64 {
 		return x.Writes
 	}
 	return 0
+}
+
+func (x *Relation) GetPython() bool {
+	if x != nil {
+		return x.Python
+	}
+	return false
 }
 
 type TablesRequest struct {
@@ -10307,6 +10316,461 @@ func (x *BackupSavedRequest) GetId() string {
 	return ""
 }
 
+// An Environment has the packages and files of Python functions.
+type Environment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The id of this version.
+	Build string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The version of Python that its packages are for, such as 3.11.
+	Python string `protobuf:"bytes,4,opt,name=python,proto3" json:"python,omitempty"`
+	// Compressed, as it crosses to each site.
+	Bytes int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Added *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=added,proto3" json:"added,omitempty"`
+	// Those that run in it. Only a listing has them.
+	Functions     []string `protobuf:"bytes,7,rep,name=functions,proto3" json:"functions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Environment) Reset() {
+	*x = Environment{}
+	mi := &file_braid_proto_msgTypes[129]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Environment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Environment) ProtoMessage() {}
+
+func (x *Environment) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[129]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Environment.ProtoReflect.Descriptor instead.
+func (*Environment) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{129}
+}
+
+func (x *Environment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Environment) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Environment) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Environment) GetPython() string {
+	if x != nil {
+		return x.Python
+	}
+	return ""
+}
+
+func (x *Environment) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Environment) GetAdded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *Environment) GetFunctions() []string {
+	if x != nil {
+		return x.Functions
+	}
+	return nil
+}
+
+type EnvironmentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also say what this node's Python is.
+	Platform      bool `protobuf:"varint,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvironmentsRequest) Reset() {
+	*x = EnvironmentsRequest{}
+	mi := &file_braid_proto_msgTypes[130]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvironmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvironmentsRequest) ProtoMessage() {}
+
+func (x *EnvironmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[130]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvironmentsRequest.ProtoReflect.Descriptor instead.
+func (*EnvironmentsRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{130}
+}
+
+func (x *EnvironmentsRequest) GetPlatform() bool {
+	if x != nil {
+		return x.Platform
+	}
+	return false
+}
+
+type EnvironmentsResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Environments []*Environment         `protobuf:"bytes,1,rep,name=environments,proto3" json:"environments,omitempty"`
+	Python       string                 `protobuf:"bytes,2,opt,name=python,proto3" json:"python,omitempty"`
+	// As Go names it.
+	Architecture  string `protobuf:"bytes,3,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EnvironmentsResponse) Reset() {
+	*x = EnvironmentsResponse{}
+	mi := &file_braid_proto_msgTypes[131]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EnvironmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EnvironmentsResponse) ProtoMessage() {}
+
+func (x *EnvironmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[131]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EnvironmentsResponse.ProtoReflect.Descriptor instead.
+func (*EnvironmentsResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{131}
+}
+
+func (x *EnvironmentsResponse) GetEnvironments() []*Environment {
+	if x != nil {
+		return x.Environments
+	}
+	return nil
+}
+
+func (x *EnvironmentsResponse) GetPython() string {
+	if x != nil {
+		return x.Python
+	}
+	return ""
+}
+
+func (x *EnvironmentsResponse) GetArchitecture() string {
+	if x != nil {
+		return x.Architecture
+	}
+	return ""
+}
+
+type BeginEnvironmentRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Python string                 `protobuf:"bytes,2,opt,name=python,proto3" json:"python,omitempty"`
+	// The Zstandard frames of a tar archive, each of at most 16 MiB of it. It has only plain files, under packages/ and files/.
+	Chunks        []*File `protobuf:"bytes,3,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Replace       bool    `protobuf:"varint,4,opt,name=replace,proto3" json:"replace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginEnvironmentRequest) Reset() {
+	*x = BeginEnvironmentRequest{}
+	mi := &file_braid_proto_msgTypes[132]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginEnvironmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginEnvironmentRequest) ProtoMessage() {}
+
+func (x *BeginEnvironmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[132]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginEnvironmentRequest.ProtoReflect.Descriptor instead.
+func (*BeginEnvironmentRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{132}
+}
+
+func (x *BeginEnvironmentRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BeginEnvironmentRequest) GetPython() string {
+	if x != nil {
+		return x.Python
+	}
+	return ""
+}
+
+func (x *BeginEnvironmentRequest) GetChunks() []*File {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *BeginEnvironmentRequest) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
+}
+
+type AddEnvironmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Replace       bool                   `protobuf:"varint,2,opt,name=replace,proto3" json:"replace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddEnvironmentRequest) Reset() {
+	*x = AddEnvironmentRequest{}
+	mi := &file_braid_proto_msgTypes[133]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddEnvironmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddEnvironmentRequest) ProtoMessage() {}
+
+func (x *AddEnvironmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[133]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddEnvironmentRequest.ProtoReflect.Descriptor instead.
+func (*AddEnvironmentRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{133}
+}
+
+func (x *AddEnvironmentRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *AddEnvironmentRequest) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
+}
+
+type AddEnvironmentResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Environment *Environment           `protobuf:"bytes,1,opt,name=environment,proto3" json:"environment,omitempty"`
+	// The sites that have it, and those that are fetching it.
+	Sites   []string `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	Copying []string `protobuf:"bytes,3,rep,name=copying,proto3" json:"copying,omitempty"`
+	// Why each other site does not have it yet.
+	Failures      []string `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddEnvironmentResponse) Reset() {
+	*x = AddEnvironmentResponse{}
+	mi := &file_braid_proto_msgTypes[134]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddEnvironmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddEnvironmentResponse) ProtoMessage() {}
+
+func (x *AddEnvironmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[134]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddEnvironmentResponse.ProtoReflect.Descriptor instead.
+func (*AddEnvironmentResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{134}
+}
+
+func (x *AddEnvironmentResponse) GetEnvironment() *Environment {
+	if x != nil {
+		return x.Environment
+	}
+	return nil
+}
+
+func (x *AddEnvironmentResponse) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *AddEnvironmentResponse) GetCopying() []string {
+	if x != nil {
+		return x.Copying
+	}
+	return nil
+}
+
+func (x *AddEnvironmentResponse) GetFailures() []string {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+type RemoveEnvironmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Build string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	// Remove it even if functions name it.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveEnvironmentRequest) Reset() {
+	*x = RemoveEnvironmentRequest{}
+	mi := &file_braid_proto_msgTypes[135]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveEnvironmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveEnvironmentRequest) ProtoMessage() {}
+
+func (x *RemoveEnvironmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[135]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveEnvironmentRequest.ProtoReflect.Descriptor instead.
+func (*RemoveEnvironmentRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{135}
+}
+
+func (x *RemoveEnvironmentRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveEnvironmentRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *RemoveEnvironmentRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 var File_braid_proto protoreflect.FileDescriptor
 
 const file_braid_proto_rawDesc = "" +
@@ -10675,7 +11139,7 @@ const file_braid_proto_rawDesc = "" +
 	"\fdefined_only\x18\x05 \x01(\bR\vdefinedOnly\"U\n" +
 	"\x0fCatalogResponse\x120\n" +
 	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\x12\x10\n" +
-	"\x03sql\x18\x02 \x01(\tR\x03sql\"\xed\x03\n" +
+	"\x03sql\x18\x02 \x01(\tR\x03sql\"\x86\x04\n" +
 	"\bRelation\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -10693,7 +11157,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x06closed\x18\xd2\x01 \x01(\bR\x06closed\x12\x19\n" +
 	"\arevoked\x18\xd3\x01 \x01(\bR\arevoked\x12!\n" +
 	"\fpartition_by\x18\v \x03(\tR\vpartitionBy\x12\x16\n" +
-	"\x06writes\x18\f \x01(\x03R\x06writes\"a\n" +
+	"\x06writes\x18\f \x01(\x03R\x06writes\x12\x17\n" +
+	"\x06python\x18\xb8\x03 \x01(\bR\x06python\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05TABLE\x10\x01\x12\n" +
@@ -11181,7 +11646,38 @@ const file_braid_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x12BackupSavedRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id*a\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xcb\x01\n" +
+	"\vEnvironment\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06python\x18\x04 \x01(\tR\x06python\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x120\n" +
+	"\x05added\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x05added\x12\x1c\n" +
+	"\tfunctions\x18\a \x03(\tR\tfunctions\"1\n" +
+	"\x13EnvironmentsRequest\x12\x1a\n" +
+	"\bplatform\x18\x01 \x01(\bR\bplatform\"\x8d\x01\n" +
+	"\x14EnvironmentsResponse\x129\n" +
+	"\fenvironments\x18\x01 \x03(\v2\x15.braid.v1.EnvironmentR\fenvironments\x12\x16\n" +
+	"\x06python\x18\x02 \x01(\tR\x06python\x12\"\n" +
+	"\farchitecture\x18\x03 \x01(\tR\farchitecture\"\x87\x01\n" +
+	"\x17BeginEnvironmentRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06python\x18\x02 \x01(\tR\x06python\x12&\n" +
+	"\x06chunks\x18\x03 \x03(\v2\x0e.braid.v1.FileR\x06chunks\x12\x18\n" +
+	"\areplace\x18\x04 \x01(\bR\areplace\"G\n" +
+	"\x15AddEnvironmentRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
+	"\areplace\x18\x02 \x01(\bR\areplace\"\x9d\x01\n" +
+	"\x16AddEnvironmentResponse\x127\n" +
+	"\venvironment\x18\x01 \x01(\v2\x15.braid.v1.EnvironmentR\venvironment\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x18\n" +
+	"\acopying\x18\x03 \x03(\tR\acopying\x12\x1a\n" +
+	"\bfailures\x18\x04 \x03(\tR\bfailures\"Z\n" +
+	"\x18RemoveEnvironmentRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -11195,7 +11691,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05FOUND\x10\x01\x12\v\n" +
 	"\aGAVE_UP\x10\x02\x12\n" +
 	"\n" +
-	"\x06LOADED\x10\x032\xae\x18\n" +
+	"\x06LOADED\x10\x032\xb9\x1b\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -11255,7 +11751,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Invite\x12\x17.braid.v1.InviteRequest\x1a\x14.braid.v1.Invitation\x128\n" +
 	"\x05Drain\x12\x16.braid.v1.DrainRequest\x1a\x17.braid.v1.DrainResponse\x121\n" +
 	"\x06Remove\x12\x17.braid.v1.RemoveRequest\x1a\x0e.braid.v1.Done\x12;\n" +
-	"\vDeclareLost\x12\x1c.braid.v1.DeclareLostRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
+	"\vDeclareLost\x12\x1c.braid.v1.DeclareLostRequest\x1a\x0e.braid.v1.Done\x12M\n" +
+	"\fEnvironments\x12\x1d.braid.v1.EnvironmentsRequest\x1a\x1e.braid.v1.EnvironmentsResponse\x12L\n" +
+	"\x10BeginEnvironment\x12!.braid.v1.BeginEnvironmentRequest\x1a\x15.braid.v1.Environment\x12N\n" +
+	"\x13PutEnvironmentChunk\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x12S\n" +
+	"\x0eAddEnvironment\x12\x1f.braid.v1.AddEnvironmentRequest\x1a .braid.v1.AddEnvironmentResponse\x12G\n" +
+	"\x11RemoveEnvironment\x12\".braid.v1.RemoveEnvironmentRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
 
 var (
 	file_braid_proto_rawDescOnce sync.Once
@@ -11270,185 +11771,192 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 134)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 141)
 var file_braid_proto_goTypes = []any{
-	(State)(0),                    // 0: braid.v1.State
-	(LoadStage)(0),                // 1: braid.v1.LoadStage
-	(Relation_Kind)(0),            // 2: braid.v1.Relation.Kind
-	(*Done)(nil),                  // 3: braid.v1.Done
-	(*Job)(nil),                   // 4: braid.v1.Job
-	(*Shortfall)(nil),             // 5: braid.v1.Shortfall
-	(*SubmitRequest)(nil),         // 6: braid.v1.SubmitRequest
-	(*Deferral)(nil),              // 7: braid.v1.Deferral
-	(*Limits)(nil),                // 8: braid.v1.Limits
-	(*Program)(nil),               // 9: braid.v1.Program
-	(*JobRequest)(nil),            // 10: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 11: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 12: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 13: braid.v1.ChangeRequest
-	(*Change)(nil),                // 14: braid.v1.Change
-	(*JobStatus)(nil),             // 15: braid.v1.JobStatus
-	(*Wait)(nil),                  // 16: braid.v1.Wait
-	(*StageTimes)(nil),            // 17: braid.v1.StageTimes
-	(*HistoryRequest)(nil),        // 18: braid.v1.HistoryRequest
-	(*ForecastRequest)(nil),       // 19: braid.v1.ForecastRequest
-	(*ForecastResponse)(nil),      // 20: braid.v1.ForecastResponse
-	(*ForecastJob)(nil),           // 21: braid.v1.ForecastJob
-	(*LinkTraffic)(nil),           // 22: braid.v1.LinkTraffic
-	(*LastLoad)(nil),              // 23: braid.v1.LastLoad
-	(*StageStatus)(nil),           // 24: braid.v1.StageStatus
-	(*Reuse)(nil),                 // 25: braid.v1.Reuse
-	(*Market)(nil),                // 26: braid.v1.Market
-	(*Bid)(nil),                   // 27: braid.v1.Bid
-	(*Seats)(nil),                 // 28: braid.v1.Seats
-	(*Prices)(nil),                // 29: braid.v1.Prices
-	(*SiteProgress)(nil),          // 30: braid.v1.SiteProgress
-	(*Group)(nil),                 // 31: braid.v1.Group
-	(*Move)(nil),                  // 32: braid.v1.Move
-	(*ExplainRequest)(nil),        // 33: braid.v1.ExplainRequest
-	(*TablesReadRequest)(nil),     // 34: braid.v1.TablesReadRequest
-	(*TableNames)(nil),            // 35: braid.v1.TableNames
-	(*Explanation)(nil),           // 36: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 37: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 38: braid.v1.Stage
-	(*Side)(nil),                  // 39: braid.v1.Side
-	(*Column)(nil),                // 40: braid.v1.Column
-	(*OutputRequest)(nil),         // 41: braid.v1.OutputRequest
-	(*Output)(nil),                // 42: braid.v1.Output
-	(*File)(nil),                  // 43: braid.v1.File
-	(*Part)(nil),                  // 44: braid.v1.Part
-	(*Segment)(nil),               // 45: braid.v1.Segment
-	(*ReadPartRequest)(nil),       // 46: braid.v1.ReadPartRequest
-	(*PlanReadRequest)(nil),       // 47: braid.v1.PlanReadRequest
-	(*ReadPlan)(nil),              // 48: braid.v1.ReadPlan
-	(*Selection)(nil),             // 49: braid.v1.Selection
-	(*SelectPartRequest)(nil),     // 50: braid.v1.SelectPartRequest
-	(*SelectedPart)(nil),          // 51: braid.v1.SelectedPart
-	(*Chunk)(nil),                 // 52: braid.v1.Chunk
-	(*CatalogRequest)(nil),        // 53: braid.v1.CatalogRequest
-	(*CatalogResponse)(nil),       // 54: braid.v1.CatalogResponse
-	(*Relation)(nil),              // 55: braid.v1.Relation
-	(*TablesRequest)(nil),         // 56: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 57: braid.v1.TablesResponse
-	(*Table)(nil),                 // 58: braid.v1.Table
-	(*TableSite)(nil),             // 59: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 60: braid.v1.AttachRequest
-	(*TextOptions)(nil),           // 61: braid.v1.TextOptions
-	(*AttachResponse)(nil),        // 62: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 63: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 64: braid.v1.DeclareRequest
-	(*Watermark)(nil),             // 65: braid.v1.Watermark
-	(*Residency)(nil),             // 66: braid.v1.Residency
-	(*CopyByRequest)(nil),         // 67: braid.v1.CopyByRequest
-	(*RestrictRequest)(nil),       // 68: braid.v1.RestrictRequest
-	(*RestrictResponse)(nil),      // 69: braid.v1.RestrictResponse
-	(*ReleaseRequest)(nil),        // 70: braid.v1.ReleaseRequest
-	(*RetainRequest)(nil),         // 71: braid.v1.RetainRequest
-	(*SealRequest)(nil),           // 72: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 73: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 74: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 75: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 76: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 77: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 78: braid.v1.RevertResponse
-	(*Source)(nil),                // 79: braid.v1.Source
-	(*Fingerprint)(nil),           // 80: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),   // 81: braid.v1.AnnounceLoadRequest
-	(*LoadCommand)(nil),           // 82: braid.v1.LoadCommand
-	(*FoundPartition)(nil),        // 83: braid.v1.FoundPartition
-	(*FoundFile)(nil),             // 84: braid.v1.FoundFile
-	(*UnsearchedPath)(nil),        // 85: braid.v1.UnsearchedPath
-	(*ForgoRequest)(nil),          // 86: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),      // 87: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 88: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),             // 89: braid.v1.Lookalike
-	(*Load)(nil),                  // 90: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 91: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 92: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 93: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 94: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 95: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 96: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 97: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 98: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 99: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 100: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 101: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 102: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 103: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 104: braid.v1.FileDescription
-	(*Split)(nil),                 // 105: braid.v1.Split
-	(*ColumnStats)(nil),           // 106: braid.v1.ColumnStats
-	(*User)(nil),                  // 107: braid.v1.User
-	(*GrantsRequest)(nil),         // 108: braid.v1.GrantsRequest
-	(*GrantsResponse)(nil),        // 109: braid.v1.GrantsResponse
-	(*Grant)(nil),                 // 110: braid.v1.Grant
-	(*CapPriorityRequest)(nil),    // 111: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 112: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 113: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 114: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 115: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 116: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 117: braid.v1.Node
-	(*NodesRequest)(nil),          // 118: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 119: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 120: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 121: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 122: braid.v1.Finding
-	(*InviteRequest)(nil),         // 123: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 124: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 125: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 126: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 127: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 128: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 129: braid.v1.Policy
-	(*BackupRequest)(nil),         // 130: braid.v1.BackupRequest
-	(*BackupSavedRequest)(nil),    // 131: braid.v1.BackupSavedRequest
-	nil,                           // 132: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 133: braid.v1.Program.FilesEntry
-	nil,                           // 134: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 135: braid.v1.AttachRequest.TypesEntry
-	nil,                           // 136: braid.v1.Policy.EgressPricesEntry
-	(*timestamppb.Timestamp)(nil), // 137: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 138: google.protobuf.Duration
+	(State)(0),                       // 0: braid.v1.State
+	(LoadStage)(0),                   // 1: braid.v1.LoadStage
+	(Relation_Kind)(0),               // 2: braid.v1.Relation.Kind
+	(*Done)(nil),                     // 3: braid.v1.Done
+	(*Job)(nil),                      // 4: braid.v1.Job
+	(*Shortfall)(nil),                // 5: braid.v1.Shortfall
+	(*SubmitRequest)(nil),            // 6: braid.v1.SubmitRequest
+	(*Deferral)(nil),                 // 7: braid.v1.Deferral
+	(*Limits)(nil),                   // 8: braid.v1.Limits
+	(*Program)(nil),                  // 9: braid.v1.Program
+	(*JobRequest)(nil),               // 10: braid.v1.JobRequest
+	(*JobsRequest)(nil),              // 11: braid.v1.JobsRequest
+	(*WatchRequest)(nil),             // 12: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),            // 13: braid.v1.ChangeRequest
+	(*Change)(nil),                   // 14: braid.v1.Change
+	(*JobStatus)(nil),                // 15: braid.v1.JobStatus
+	(*Wait)(nil),                     // 16: braid.v1.Wait
+	(*StageTimes)(nil),               // 17: braid.v1.StageTimes
+	(*HistoryRequest)(nil),           // 18: braid.v1.HistoryRequest
+	(*ForecastRequest)(nil),          // 19: braid.v1.ForecastRequest
+	(*ForecastResponse)(nil),         // 20: braid.v1.ForecastResponse
+	(*ForecastJob)(nil),              // 21: braid.v1.ForecastJob
+	(*LinkTraffic)(nil),              // 22: braid.v1.LinkTraffic
+	(*LastLoad)(nil),                 // 23: braid.v1.LastLoad
+	(*StageStatus)(nil),              // 24: braid.v1.StageStatus
+	(*Reuse)(nil),                    // 25: braid.v1.Reuse
+	(*Market)(nil),                   // 26: braid.v1.Market
+	(*Bid)(nil),                      // 27: braid.v1.Bid
+	(*Seats)(nil),                    // 28: braid.v1.Seats
+	(*Prices)(nil),                   // 29: braid.v1.Prices
+	(*SiteProgress)(nil),             // 30: braid.v1.SiteProgress
+	(*Group)(nil),                    // 31: braid.v1.Group
+	(*Move)(nil),                     // 32: braid.v1.Move
+	(*ExplainRequest)(nil),           // 33: braid.v1.ExplainRequest
+	(*TablesReadRequest)(nil),        // 34: braid.v1.TablesReadRequest
+	(*TableNames)(nil),               // 35: braid.v1.TableNames
+	(*Explanation)(nil),              // 36: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),          // 37: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                    // 38: braid.v1.Stage
+	(*Side)(nil),                     // 39: braid.v1.Side
+	(*Column)(nil),                   // 40: braid.v1.Column
+	(*OutputRequest)(nil),            // 41: braid.v1.OutputRequest
+	(*Output)(nil),                   // 42: braid.v1.Output
+	(*File)(nil),                     // 43: braid.v1.File
+	(*Part)(nil),                     // 44: braid.v1.Part
+	(*Segment)(nil),                  // 45: braid.v1.Segment
+	(*ReadPartRequest)(nil),          // 46: braid.v1.ReadPartRequest
+	(*PlanReadRequest)(nil),          // 47: braid.v1.PlanReadRequest
+	(*ReadPlan)(nil),                 // 48: braid.v1.ReadPlan
+	(*Selection)(nil),                // 49: braid.v1.Selection
+	(*SelectPartRequest)(nil),        // 50: braid.v1.SelectPartRequest
+	(*SelectedPart)(nil),             // 51: braid.v1.SelectedPart
+	(*Chunk)(nil),                    // 52: braid.v1.Chunk
+	(*CatalogRequest)(nil),           // 53: braid.v1.CatalogRequest
+	(*CatalogResponse)(nil),          // 54: braid.v1.CatalogResponse
+	(*Relation)(nil),                 // 55: braid.v1.Relation
+	(*TablesRequest)(nil),            // 56: braid.v1.TablesRequest
+	(*TablesResponse)(nil),           // 57: braid.v1.TablesResponse
+	(*Table)(nil),                    // 58: braid.v1.Table
+	(*TableSite)(nil),                // 59: braid.v1.TableSite
+	(*AttachRequest)(nil),            // 60: braid.v1.AttachRequest
+	(*TextOptions)(nil),              // 61: braid.v1.TextOptions
+	(*AttachResponse)(nil),           // 62: braid.v1.AttachResponse
+	(*DetachRequest)(nil),            // 63: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),           // 64: braid.v1.DeclareRequest
+	(*Watermark)(nil),                // 65: braid.v1.Watermark
+	(*Residency)(nil),                // 66: braid.v1.Residency
+	(*CopyByRequest)(nil),            // 67: braid.v1.CopyByRequest
+	(*RestrictRequest)(nil),          // 68: braid.v1.RestrictRequest
+	(*RestrictResponse)(nil),         // 69: braid.v1.RestrictResponse
+	(*ReleaseRequest)(nil),           // 70: braid.v1.ReleaseRequest
+	(*RetainRequest)(nil),            // 71: braid.v1.RetainRequest
+	(*SealRequest)(nil),              // 72: braid.v1.SealRequest
+	(*DropRequest)(nil),              // 73: braid.v1.DropRequest
+	(*LoadsRequest)(nil),             // 74: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),            // 75: braid.v1.LoadsResponse
+	(*TableLoad)(nil),                // 76: braid.v1.TableLoad
+	(*RevertRequest)(nil),            // 77: braid.v1.RevertRequest
+	(*RevertResponse)(nil),           // 78: braid.v1.RevertResponse
+	(*Source)(nil),                   // 79: braid.v1.Source
+	(*Fingerprint)(nil),              // 80: braid.v1.Fingerprint
+	(*AnnounceLoadRequest)(nil),      // 81: braid.v1.AnnounceLoadRequest
+	(*LoadCommand)(nil),              // 82: braid.v1.LoadCommand
+	(*FoundPartition)(nil),           // 83: braid.v1.FoundPartition
+	(*FoundFile)(nil),                // 84: braid.v1.FoundFile
+	(*UnsearchedPath)(nil),           // 85: braid.v1.UnsearchedPath
+	(*ForgoRequest)(nil),             // 86: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),         // 87: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),        // 88: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),                // 89: braid.v1.Lookalike
+	(*Load)(nil),                     // 90: braid.v1.Load
+	(*PutSplitRequest)(nil),          // 91: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),         // 92: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),        // 93: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),        // 94: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),         // 95: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),       // 96: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),      // 97: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),           // 98: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),          // 99: braid.v1.ReadersResponse
+	(*SharedFile)(nil),               // 100: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),         // 101: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),               // 102: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),        // 103: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),          // 104: braid.v1.FileDescription
+	(*Split)(nil),                    // 105: braid.v1.Split
+	(*ColumnStats)(nil),              // 106: braid.v1.ColumnStats
+	(*User)(nil),                     // 107: braid.v1.User
+	(*GrantsRequest)(nil),            // 108: braid.v1.GrantsRequest
+	(*GrantsResponse)(nil),           // 109: braid.v1.GrantsResponse
+	(*Grant)(nil),                    // 110: braid.v1.Grant
+	(*CapPriorityRequest)(nil),       // 111: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),          // 112: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),             // 113: braid.v1.UsersRequest
+	(*UsersResponse)(nil),            // 114: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),           // 115: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),        // 116: braid.v1.RevokeUserRequest
+	(*Node)(nil),                     // 117: braid.v1.Node
+	(*NodesRequest)(nil),             // 118: braid.v1.NodesRequest
+	(*NodesResponse)(nil),            // 119: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),            // 120: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),           // 121: braid.v1.DoctorResponse
+	(*Finding)(nil),                  // 122: braid.v1.Finding
+	(*InviteRequest)(nil),            // 123: braid.v1.InviteRequest
+	(*Invitation)(nil),               // 124: braid.v1.Invitation
+	(*DrainRequest)(nil),             // 125: braid.v1.DrainRequest
+	(*DrainResponse)(nil),            // 126: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),       // 127: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),            // 128: braid.v1.RemoveRequest
+	(*Policy)(nil),                   // 129: braid.v1.Policy
+	(*BackupRequest)(nil),            // 130: braid.v1.BackupRequest
+	(*BackupSavedRequest)(nil),       // 131: braid.v1.BackupSavedRequest
+	(*Environment)(nil),              // 132: braid.v1.Environment
+	(*EnvironmentsRequest)(nil),      // 133: braid.v1.EnvironmentsRequest
+	(*EnvironmentsResponse)(nil),     // 134: braid.v1.EnvironmentsResponse
+	(*BeginEnvironmentRequest)(nil),  // 135: braid.v1.BeginEnvironmentRequest
+	(*AddEnvironmentRequest)(nil),    // 136: braid.v1.AddEnvironmentRequest
+	(*AddEnvironmentResponse)(nil),   // 137: braid.v1.AddEnvironmentResponse
+	(*RemoveEnvironmentRequest)(nil), // 138: braid.v1.RemoveEnvironmentRequest
+	nil,                              // 139: braid.v1.SubmitRequest.InputsEntry
+	nil,                              // 140: braid.v1.Program.FilesEntry
+	nil,                              // 141: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                              // 142: braid.v1.AttachRequest.TypesEntry
+	nil,                              // 143: braid.v1.Policy.EgressPricesEntry
+	(*timestamppb.Timestamp)(nil),    // 144: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 145: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	137, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	137, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	137, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	144, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	144, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	144, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	138, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	132, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	145, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	139, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	9,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	8,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
 	7,   // 9: braid.v1.SubmitRequest.deferral:type_name -> braid.v1.Deferral
-	138, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	133, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	138, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	145, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	140, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	145, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	0,   // 13: braid.v1.JobsRequest.state:type_name -> braid.v1.State
 	4,   // 14: braid.v1.Change.job:type_name -> braid.v1.Job
 	4,   // 15: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	138, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	145, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	24,  // 17: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	138, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	145, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	23,  // 19: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
 	22,  // 20: braid.v1.JobStatus.links:type_name -> braid.v1.LinkTraffic
 	16,  // 21: braid.v1.JobStatus.waits:type_name -> braid.v1.Wait
-	138, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
+	145, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
 	17,  // 23: braid.v1.JobStatus.stage_times:type_name -> braid.v1.StageTimes
-	137, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
-	137, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
-	138, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
-	137, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
-	137, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
-	137, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
-	137, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
+	144, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
+	144, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
+	145, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
+	144, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
+	144, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
+	144, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
+	144, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
 	21,  // 31: braid.v1.ForecastResponse.chain:type_name -> braid.v1.ForecastJob
 	21,  // 32: braid.v1.ForecastResponse.held:type_name -> braid.v1.ForecastJob
-	137, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
-	137, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
-	137, // 35: braid.v1.LastLoad.watermark:type_name -> google.protobuf.Timestamp
+	144, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
+	144, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	144, // 35: braid.v1.LastLoad.watermark:type_name -> google.protobuf.Timestamp
 	30,  // 36: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	31,  // 37: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	26,  // 38: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -11457,12 +11965,12 @@ var file_braid_proto_depIdxs = []int32{
 	28,  // 41: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	29,  // 42: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	32,  // 43: braid.v1.Group.moves:type_name -> braid.v1.Move
-	138, // 44: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	145, // 44: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	38,  // 45: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	40,  // 46: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	15,  // 47: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	37,  // 48: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	138, // 49: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	145, // 49: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	39,  // 50: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	25,  // 51: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
 	4,   // 52: braid.v1.Output.job:type_name -> braid.v1.Job
@@ -11473,11 +11981,11 @@ var file_braid_proto_depIdxs = []int32{
 	42,  // 57: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
 	49,  // 58: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
 	8,   // 59: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
-	137, // 60: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
+	144, // 60: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
 	49,  // 61: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
 	45,  // 62: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
 	44,  // 63: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
-	138, // 64: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
+	145, // 64: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
 	55,  // 65: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
 	2,   // 66: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
 	40,  // 67: braid.v1.Relation.columns:type_name -> braid.v1.Column
@@ -11486,20 +11994,20 @@ var file_braid_proto_depIdxs = []int32{
 	59,  // 70: braid.v1.Table.sites:type_name -> braid.v1.TableSite
 	65,  // 71: braid.v1.Table.watermark:type_name -> braid.v1.Watermark
 	66,  // 72: braid.v1.Table.residency:type_name -> braid.v1.Residency
-	134, // 73: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	137, // 74: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
-	137, // 75: braid.v1.TableSite.watermark:type_name -> google.protobuf.Timestamp
-	135, // 76: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	141, // 73: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	144, // 74: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
+	144, // 75: braid.v1.TableSite.watermark:type_name -> google.protobuf.Timestamp
+	142, // 76: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	61,  // 77: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	65,  // 78: braid.v1.DeclareRequest.watermark:type_name -> braid.v1.Watermark
-	138, // 79: braid.v1.Watermark.lateness:type_name -> google.protobuf.Duration
+	145, // 79: braid.v1.Watermark.lateness:type_name -> google.protobuf.Duration
 	66,  // 80: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
 	66,  // 81: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
-	137, // 82: braid.v1.SealRequest.through:type_name -> google.protobuf.Timestamp
+	144, // 82: braid.v1.SealRequest.through:type_name -> google.protobuf.Timestamp
 	76,  // 83: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	4,   // 84: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	137, // 85: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	137, // 86: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	144, // 85: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	144, // 86: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	4,   // 87: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	80,  // 88: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	82,  // 89: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
@@ -11541,132 +12049,146 @@ var file_braid_proto_depIdxs = []int32{
 	107, // 125: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
 	117, // 126: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
 	122, // 127: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	138, // 128: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	137, // 129: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	138, // 130: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	138, // 131: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	138, // 132: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	138, // 133: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	138, // 134: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	138, // 135: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	138, // 136: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	138, // 137: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	138, // 138: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	145, // 128: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	144, // 129: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	145, // 130: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	145, // 131: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	145, // 132: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	145, // 133: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	145, // 134: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	145, // 135: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	145, // 136: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	145, // 137: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	145, // 138: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
 	8,   // 139: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	136, // 140: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
-	6,   // 141: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	11,  // 142: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	10,  // 143: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	10,  // 144: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	12,  // 145: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18,  // 146: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
-	19,  // 147: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
-	33,  // 148: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	34,  // 149: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	13,  // 150: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	13,  // 151: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	41,  // 152: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	46,  // 153: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	47,  // 154: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
-	50,  // 155: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
-	56,  // 156: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	53,  // 157: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	108, // 158: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
-	64,  // 159: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	68,  // 160: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	67,  // 161: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
-	70,  // 162: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	71,  // 163: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	72,  // 164: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	73,  // 165: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	74,  // 166: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	77,  // 167: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 168: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 169: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	81,  // 170: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	86,  // 171: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	87,  // 172: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	91,  // 173: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	96,  // 174: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	98,  // 175: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	101, // 176: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	93,  // 177: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	94,  // 178: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	90,  // 179: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	95,  // 180: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	129, // 181: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	130, // 182: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	131, // 183: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
-	113, // 184: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	115, // 185: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	116, // 186: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	111, // 187: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	112, // 188: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	118, // 189: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	120, // 190: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	123, // 191: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	125, // 192: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	128, // 193: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	127, // 194: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	4,   // 195: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 196: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 197: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 198: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 199: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 200: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 201: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 202: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 203: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 204: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 205: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 206: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 207: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 208: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 209: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 210: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 211: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	109, // 212: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 213: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	69,  // 214: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 215: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
-	3,   // 216: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 217: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 218: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 219: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	75,  // 220: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	78,  // 221: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 222: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 223: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	90,  // 224: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 225: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	88,  // 226: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	92,  // 227: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	97,  // 228: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	99,  // 229: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	103, // 230: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 231: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 232: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 233: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 234: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	129, // 235: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 236: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	3,   // 237: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
-	114, // 238: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 239: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 240: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 241: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 242: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	119, // 243: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	121, // 244: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	124, // 245: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	126, // 246: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 247: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 248: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	195, // [195:249] is the sub-list for method output_type
-	141, // [141:195] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	143, // 140: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	144, // 141: braid.v1.Environment.added:type_name -> google.protobuf.Timestamp
+	132, // 142: braid.v1.EnvironmentsResponse.environments:type_name -> braid.v1.Environment
+	43,  // 143: braid.v1.BeginEnvironmentRequest.chunks:type_name -> braid.v1.File
+	132, // 144: braid.v1.AddEnvironmentResponse.environment:type_name -> braid.v1.Environment
+	6,   // 145: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 146: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 147: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 148: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 149: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 150: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 151: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 152: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 153: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 154: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 155: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 156: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 157: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 158: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 159: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 160: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 161: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	108, // 162: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 163: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	68,  // 164: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	67,  // 165: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
+	70,  // 166: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	71,  // 167: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	72,  // 168: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	73,  // 169: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	74,  // 170: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	77,  // 171: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 172: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 173: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	81,  // 174: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	86,  // 175: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	87,  // 176: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	91,  // 177: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	96,  // 178: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	98,  // 179: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	101, // 180: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	93,  // 181: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	94,  // 182: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	90,  // 183: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	95,  // 184: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	129, // 185: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	130, // 186: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	131, // 187: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	113, // 188: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	115, // 189: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	116, // 190: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	111, // 191: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	112, // 192: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	118, // 193: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	120, // 194: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	123, // 195: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	125, // 196: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	128, // 197: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	127, // 198: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	133, // 199: braid.v1.Braid.Environments:input_type -> braid.v1.EnvironmentsRequest
+	135, // 200: braid.v1.Braid.BeginEnvironment:input_type -> braid.v1.BeginEnvironmentRequest
+	91,  // 201: braid.v1.Braid.PutEnvironmentChunk:input_type -> braid.v1.PutSplitRequest
+	136, // 202: braid.v1.Braid.AddEnvironment:input_type -> braid.v1.AddEnvironmentRequest
+	138, // 203: braid.v1.Braid.RemoveEnvironment:input_type -> braid.v1.RemoveEnvironmentRequest
+	4,   // 204: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 205: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 206: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 207: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 208: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 209: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 210: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 211: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 212: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 213: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 214: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 215: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 216: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 217: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 218: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 219: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 220: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	109, // 221: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 222: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	69,  // 223: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 224: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
+	3,   // 225: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 226: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 227: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 228: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	75,  // 229: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	78,  // 230: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 231: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 232: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	90,  // 233: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 234: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	88,  // 235: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	92,  // 236: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	97,  // 237: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	99,  // 238: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	103, // 239: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 240: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 241: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 242: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 243: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	129, // 244: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 245: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 246: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	114, // 247: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 248: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 249: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 250: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 251: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	119, // 252: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	121, // 253: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	124, // 254: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	126, // 255: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 256: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 257: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	134, // 258: braid.v1.Braid.Environments:output_type -> braid.v1.EnvironmentsResponse
+	132, // 259: braid.v1.Braid.BeginEnvironment:output_type -> braid.v1.Environment
+	92,  // 260: braid.v1.Braid.PutEnvironmentChunk:output_type -> braid.v1.PutSplitResponse
+	137, // 261: braid.v1.Braid.AddEnvironment:output_type -> braid.v1.AddEnvironmentResponse
+	3,   // 262: braid.v1.Braid.RemoveEnvironment:output_type -> braid.v1.Done
+	204, // [204:263] is the sub-list for method output_type
+	145, // [145:204] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -11697,7 +12219,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   134,
+			NumMessages:   141,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"braid/api"
 )
 
@@ -31,7 +33,7 @@ func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.Sp
 		if _, err := split.Seek(0, io.SeekStart); err != nil {
 			return err
 		}
-		res, err := putSplit(ctx, node, &api.PutSplitRequest{Load: l.Load, File: stored.File, Index: int32(index)}, split)
+		res, err := putFile(ctx, node.PutSplit, &api.PutSplitRequest{Load: l.Load, File: stored.File, Index: int32(index)}, split)
 		stored.Home = res.GetHome()
 		return err
 	}
@@ -59,10 +61,13 @@ func (l *Load) holderOf(index int, size int64) string {
 	return ""
 }
 
-func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitRequest, split io.Reader) (*api.PutSplitResponse, error) {
+// A fileStream carries one file to a node.
+type fileStream = connect.ClientStreamForClientSimple[api.PutSplitRequest, api.PutSplitResponse]
+
+func putFile(ctx context.Context, open func(context.Context) (*fileStream, error), head *api.PutSplitRequest, split io.Reader) (*api.PutSplitResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := node.PutSplit(ctx)
+	stream, err := open(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func labUpVerb() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		config := cluster.Config{Sites: s.Sites, Program: program}
+		config := cluster.Config{Sites: s.Sites, Program: program, Programs: true}
 		if !*unshaped {
 			config.Links = s.Links
 		}

@@ -75,7 +75,7 @@ func allVerbs() *cobra.Command {
 	}
 	section("Try it on this machine", demoVerb(), labVerb())
 	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), releaseVerb(), sealVerb(), forgoVerb(), retainVerb(), loadsVerb(), revertVerb(), dropVerb())
-	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), forecastVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), envVerb())
+	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), forecastVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), environmentVerb(), envVerb())
 	section("Set a cluster up", initVerb(), inviteVerb(), joinVerb(), nodeVerb(), userVerb(), grantsVerb())
 	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), lostVerb(), policyVerb(), costVerb(), backupVerb(), restoreVerb())
 	return root

@@ -67,6 +67,9 @@ func definedRows(r *api.Relation) [][]string {
 	if r.Kind == api.Relation_CREATED {
 		copy(row[3:], []string{humanize.Comma(r.Rows), size(r.Bytes), r.Job})
 	}
+	if r.Python {
+		row[1] = "Python function"
+	}
 	if r.Partial {
 		row[1] = "partial table"
 	}

@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"node"},
 	{"web", "pgwire", "flight"},
 	{"service"},
-	{"survey", "membership", "slicer", "compact", "publish", "fold", "direct", "follow"},
+	{"survey", "membership", "slicer", "compact", "publish", "fold", "direct", "follow", "environment"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead", "budget"},
 	{"ledger", "store", "kernel", "origin", "lake"},
@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},
 	{"pki", "api"},
 	{"piece", "partition", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile", "fileformat", "drift"},
-	{"ctxtime", "readsum", "codec", "running", "host", "look"},
+	{"ctxtime", "readsum", "codec", "running", "host", "look", "bundle"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

@@ -137,7 +137,7 @@ func (c *child) call(ctx context.Context, req request, each func(*reply) error) 
 			c.kill()
 		}
 	}()
-	if req.Task != nil && req.Task.runsProgram() {
+	if req.Task != nil && req.Task.runsCommands() {
 		c.ranCommands.Store(true)
 	}
 	reads := readsum.From(ctx)

@@ -44,6 +44,7 @@ func (w *worker) openEngine() (*engine, error) {
 		return nil, errorf(Crash, "%v", err)
 	}
 	e := &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}
+	duck.AllowPython(db, w.python.bind)
 	if err := errors.Join(db.WatchFiles(e.reads.note), db.Exec(storedHugeint+lockDown)); err != nil {
 		db.Close()
 		return nil, errorf(Crash, "set up DuckDB: %v", err)

@@ -47,7 +47,7 @@ func errorf(class Class, format string, args ...any) *Error {
 }
 
 // ErrNoPrograms is the error of a program's task in a pool that allows none.
-var ErrNoPrograms error = errorf(Query, "this node runs no programs; an operator can allow them with `programs: true` in its node.yaml, and a restart")
+var ErrNoPrograms error = errorf(Query, "this node runs no programs or Python functions; an operator can allow them with `programs: true` in its node.yaml, and a restart")
 
 // ClassOf gives the class of an error from this package.
 func ClassOf(err error) Class {

@@ -120,7 +120,7 @@ func (m *baseMaker) bestDiff(sample *lane.Sample) (best *lane.Diff, label []byte
 	// nearly all of the part's rows and their order, so it is tried unless the only side has done that.
 	sliced, told := len(m.task.Slices) > 0, len(stage.Sides) == 1 && isSmall()
 	lacks := func(whole piece.ID) bool { _, given := m.task.Wholes[whole]; return !given }
-	if slices.ContainsFunc(stage.Wholes, lacks) || stage.Program != nil || 5*unpaired < least && (!sliced || told) {
+	if slices.ContainsFunc(stage.Wholes, lacks) || stage.Program != nil || len(piece.PythonIn(stage.Reduce)) > 0 || 5*unpaired < least && (!sliced || told) {
 		return best, label, nil
 	}
 	base, err := m.base(reduced)

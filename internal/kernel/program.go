@@ -74,12 +74,8 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 	if err := checkLines(lines, given, written.Sum64()); err != nil {
 		return nil, err
 	}
-	if _, own := errors.AsType[*confine.Failure](err); own {
-		return nil, errorf(Query, "the %s (%s) %v", st.role, st.command, err)
-	} else if errors.Is(err, confine.ErrUnavailable) {
-		return nil, errorf(Query, "%v", err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, blameCommand(fmt.Sprintf("the %s (%s)", st.role, st.command), err)
 	}
 	blocks, err := readBack(output)
 	if err != nil {

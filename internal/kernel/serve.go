@@ -73,7 +73,7 @@ func RunChildIfAsked() {
 	// When the machine runs out of memory, this process is the one to lose.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0)
 	memory, _ := strconv.ParseInt(limit, 10, 64)
-	w := &worker{dir: dir, memory: memory, replies: gob.NewEncoder(inherit(4))}
+	w := &worker{dir: dir, memory: memory, replies: gob.NewEncoder(inherit(4)), python: interpreters{memory: memory}}
 	defer runtime.KeepAlive(tuneCollector(memory))
 	duck.NoteReads()
 	requests := make(chan request)
@@ -86,7 +86,7 @@ func RunChildIfAsked() {
 		if reads := readsum.Process.Swap(nil); len(req.Watch) > 0 {
 			rep.Reads = reads.Reads()
 		}
-		rep.Result.CPU = cpuTime() - before
+		rep.Result.CPU += cpuTime() - before
 		if w.replies.Encode(rep) != nil {
 			w.exit()
 		}
@@ -117,6 +117,7 @@ type worker struct {
 	marked   bool // the session may have left something in it
 	engine   *engine
 	unlocked *duck.DB
+	python   interpreters
 }
 
 // listen reads on during a task, to see the pipe close when the parent dies.
@@ -144,6 +145,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	case req.Call != nil:
 		err = w.call(req.Call, rep)
 	case req.Task != nil:
+		end := w.python.begin(req.Task, req.Hidden)
+		defer func() { rep.Result.CPU = end() }()
 		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })

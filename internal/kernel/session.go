@@ -85,7 +85,11 @@ func (w *worker) openSession() (err error) {
 
 // openLocked opens an instance for a user's SQL that reads no file.
 func (w *worker) openLocked() (*duck.DB, error) {
-	return duck.Open(w.settings("") + disabling(strings.Join(duckbug.AllOptimizers(), ",")) + lockDown)
+	db, err := duck.Open(w.settings("") + disabling(strings.Join(duckbug.AllOptimizers(), ",")) + lockDown)
+	if err == nil {
+		duck.AllowPython(db, nil)
+	}
+	return db, err
 }
 
 // renewSession empties the instance for the next session, while nobody waits for it.

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel/lane"
+	"braid/internal/kernel/python"
 )
 
 // An Op is one of the things that a node does to rows.
@@ -63,6 +64,9 @@ type Task struct {
 	Guard Guard
 	// ProgramOutput raises the bytes that a program's command may write, if it is more than the usual bound.
 	ProgramOutput int64
+	// Job names the attempt that it is for, and Environments has those of its Python functions.
+	Job          piece.Owner
+	Environments map[piece.Owner]python.Environment
 	// Background gives the task only the processor time that nothing else on the machine wants.
 	Background bool
 	// Dense has Combine, Pack, Outline and Deliver spend far more time on making text small. The rows are the same, and in the same blocks.
@@ -137,7 +141,7 @@ func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
 
 // RunWith is Run for a task that the switch may pause. It may then end with ErrEvicted.
 func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error) {
-	if task.runsProgram() && !p.config.Programs {
+	if task.runsCommands() && !p.config.Programs {
 		return Result{}, ErrNoPrograms
 	}
 	var rep *reply
@@ -152,6 +156,8 @@ func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error
 }
 
 func (t *Task) runsProgram() bool { return t.Stage != nil && t.Stage.Program != nil }
+
+func (t *Task) runsCommands() bool { return t.runsProgram() || len(t.Python()) > 0 }
 
 func (t *Task) output(i int) string { return filepath.Join(t.Dir, fmt.Sprint(i, ".rows")) }
 

@@ -311,6 +311,13 @@ func listNamed(t *txn) (list []uint64, _ error) {
 			}
 		}
 	}
+	builds, err := Environments{}.live(t)
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range builds {
+		list = append(list, hashOfNames(b.ID))
+	}
 	kept, err := t.Ledger.kept.read(t)
 	if err != nil {
 		return nil, err
@@ -337,7 +344,7 @@ func listNamedSince(ctx context.Context, l *Ledger, seen int64) (list []uint64, 
 		if compacted := watchFrom(watching, l.Store, "", &seen, func(e *clientv3.Event) {
 			switch key := string(e.Kv.Key); {
 			case e.Type != mvccpb.PUT:
-			case strings.HasPrefix(key, tabledb.LoadPrefix):
+			case strings.HasPrefix(key, tabledb.LoadPrefix), strings.HasPrefix(key, buildPrefix):
 				list = append(list, hashOfNames(piece.Owner(path.Base(key))))
 			case strings.HasPrefix(key, keptPrefix):
 				j, unread := decodeJob(e.Kv)

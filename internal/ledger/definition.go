@@ -87,7 +87,9 @@ const noOutput = "the statement has no output"
 func schemaPrefix(schema string) string { return definedPrefix + schema + "/" }
 
 func definitionKey(k ddl.Key) string {
-	if k.Macro {
+	if k.IsEnvironment() {
+		return environmentPrefix + k.Name
+	} else if k.Macro {
 		return schemaPrefix(k.Schema) + "macro/" + k.Name
 	}
 	return schemaPrefix(k.Schema) + "name/" + k.Name

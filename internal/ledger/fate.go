@@ -71,6 +71,8 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 		fate, err = l.attemptFate(ctx, job, owner, stock)
 	} else if table, ok := tabledb.ParseLoad(owner); ok {
 		fate, err = l.loadFate(ctx, table, owner, stock)
+	} else if isBuild(owner) {
+		fate, err = Environments{l}.fate(ctx, owner)
 	}
 	// No copy of the ledger needs a slice's files. A job that finds them gone reads the rows instead.
 	if err != nil || fate.Life <= Alive || fate.Tallied || IsSlice(owner) {

@@ -52,7 +52,7 @@ func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), res
 		}
 		l.noteTold(from)
 		tellAll()
-		watchAll(ctx, l.Store, from, []string{jobPrefix, tabledb.LoadPrefix, tabledb.InterruptedPrefix}, func(e *clientv3.Event) {
+		watchAll(ctx, l.Store, from, []string{jobPrefix, buildPrefix, tabledb.LoadPrefix, tabledb.InterruptedPrefix}, func(e *clientv3.Event) {
 			l.noteTold(e.Kv.ModRevision)
 			for _, owner := range ownersOf(e) {
 				tell(owner)
@@ -153,7 +153,7 @@ func watchFrom(ctx context.Context, store kv.Store, prefix string, seen *int64, 
 // ownersOf lists the owners that a write to a job's or a load's record may have ended or cut down.
 func ownersOf(e *clientv3.Event) (owners []piece.Owner) {
 	key := string(e.Kv.Key)
-	if strings.HasPrefix(key, tabledb.LoadPrefix) || strings.HasPrefix(key, tabledb.InterruptedPrefix) {
+	if strings.HasPrefix(key, tabledb.LoadPrefix) || strings.HasPrefix(key, tabledb.InterruptedPrefix) || strings.HasPrefix(key, buildPrefix) {
 		return []piece.Owner{piece.Owner(path.Base(key))}
 	}
 	var before, after Job // an unreadable record names no owner, which can only keep too much

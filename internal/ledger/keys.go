@@ -25,6 +25,7 @@ import (
 //	name/<folded name>             the newest job that published under a name; see names.go
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait
 //	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
+//	environment/name/<name>        the definition of an environment, and environment/build/<id> its files; see environment.go
 //	undefined/<schema>/<name>      written by each statement that drops or renames a table of that name; see definition.go
 //	renamed/<job>                  the key of the table that a job's output is, once that has been renamed
 //	loghead/<job>                  the head of the log of the table that a job created; see segment_log.go
@@ -70,6 +71,9 @@ const (
 	renamedPrefix   = "renamed/"
 	logHeadPrefix   = "loghead/"
 	logPrefix       = "log/"
+
+	environmentPrefix = "environment/name/"
+	buildPrefix       = "environment/build/"
 
 	sliceJobPrefix = "job/slice/"
 	unitsPrefix    = "slice/units/"

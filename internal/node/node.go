@@ -22,6 +22,7 @@ import (
 	"braid/internal/run/attach"
 	"braid/internal/run/compact"
 	"braid/internal/run/driver"
+	"braid/internal/run/environment"
 	"braid/internal/run/fold"
 	"braid/internal/run/publish"
 	"braid/internal/run/site"
@@ -86,8 +87,8 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	store.Serve(m, files)
 	vectors, mirror, ingesting := site.NewVectors(m, book), lists.NewMirror(listFiles, book), newIngesting(m, book, files, pool)
 	site.ServeCensus(m, files, pool, vectors)
-	worker := site.NewWorker(m, files, pool, places, c.Slots)
-	c.capLinks(worker)
+	worker := c.withCappedLinks(site.NewWorker(m, files, pool, places, c.Slots))
+	builds, folders := newEnvironments(ctx, environment.Config{Mesh: m, Ledger: book, Store: files, Files: listFiles}, worker)
 	leading := site.NewLeadService(m, book, pool, vectors)
 	m.WantsWhen(func(ctx context.Context, n piece.Node) bool { return leading.LacksInput() || seat.NeedsVoteOf(ctx, n) })
 	driving, slicing := newDriving(m, book, pool, leading)
@@ -118,8 +119,8 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 	running.Go(func() error { return seat.Watch(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	running.Go(func() error { c.outbox(m).empty(ctx, book.Log); return nil })
-	together(ctx, book.Log.WatchReach, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, site.WatchDisk(m, c.StoreDir()).Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
-		whileLeading(ctx, m, siteLog.Lead, ingesting, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, manager.Lead)
+	together(ctx, book.Log.WatchReach, files.Scrub, site.TendAside(m, book, files), worker.Run, worker.WatchTasks, folders.Run, site.WatchDisk(m, c.StoreDir()).Run, sqlClients, logUsage(worker, leading), func(ctx context.Context) {
+		whileLeading(ctx, m, siteLog.Lead, ingesting, leading.Lead, driving.Run, slicing.Run, compact.New(book, c.Name.Site(), keeper.InCharge).Run, keeper.Run, keeper.KeepTime, book.SettleJobs, mirror.Run, builds.Run, manager.Lead)
 	})
 	return running.Wait()
 }
@@ -157,6 +158,13 @@ func newIngesting(m *mesh.Mesh, book *ledger.Ledger, files *store.Store, pool *k
 	}
 }
 
+// newEnvironments lets a worker's tasks call Python functions in them.
+func newEnvironments(ctx context.Context, c environment.Config, worker *site.Worker) (*environment.Keeper, *environment.Folders) {
+	folders := environment.NewFolders(ctx, c)
+	worker.Environments = folders.Open
+	return environment.NewKeeper(ctx, c), folders
+}
+
 func newKeeper(m *mesh.Mesh, book *ledger.Ledger, leading *site.LeadService) *keep.Keeper {
 	return keep.New(keep.Config{
 		Mesh: m, Ledger: book, Locate: site.LocateOwned, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links,
@@ -184,10 +192,11 @@ func whyNoPrograms(pool *kernel.Pool) string {
 	return err.Error()
 }
 
-func (c Config) capLinks(worker *site.Worker) {
+func (c Config) withCappedLinks(worker *site.Worker) *site.Worker {
 	for to, mbps := range c.LinkCaps {
 		worker.Carrier().Cap(to, mbps*1e6/8)
 	}
+	return worker
 }
 
 // openStore also clears away the last run's temporary files.

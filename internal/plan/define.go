@@ -51,6 +51,18 @@ var checkMacro = contained("plan.CheckMacro", func(d *duck, in newMacro) (struct
 })
 
 func (d *duck) checkMacro(macro ddl.Definition, q Query) error {
+	if err := d.checkSignature(macro); err != nil {
+		return err
+	}
+	_, sql, err := parse(d, q.SQL)
+	if err != nil {
+		return err
+	}
+	_, err = d.askAfter(emptyViews(q.Tables)+emptyRejects(q.Tables, sql), "CREATE OR REPLACE MACRO braid_macro"+macro.Signature()+" AS "+macro.Body(sql))
+	return err
+}
+
+func (d *duck) checkSignature(macro ddl.Definition) error {
 	// A macro is found before a function, and is everyone's. One named sum would change all users' answers.
 	taken, err := d.ask("SELECT 1 FROM duckdb_functions() WHERE internal AND lower(function_name) = $1::VARCHAR "+
 		"UNION ALL SELECT 1 FROM duckdb_keywords() WHERE keyword_category <> 'unreserved' AND keyword_name = $1::VARCHAR", syntax.Fold(macro.Name))
@@ -67,12 +79,7 @@ func (d *duck) checkMacro(macro ddl.Definition, q Query) error {
 			return err
 		}
 	}
-	_, sql, err := parse(d, q.SQL)
-	if err != nil {
-		return err
-	}
-	_, err = d.askAfter(emptyViews(q.Tables)+emptyRejects(q.Tables, sql), "CREATE OR REPLACE MACRO braid_macro"+macro.Signature()+" AS "+macro.Body(sql))
-	return err
+	return nil
 }
 
 // parserFunctions are written as calls, but are in neither of DuckDB's lists.

@@ -29,7 +29,7 @@ func SelectionOf(ctx context.Context, pool *kernel.Pool, q Query) (*Selection, e
 
 var selectionOf = contained("plan.SelectionOf", func(d *duck, q Query) (*Selection, error) {
 	b, err := newBuilder(d, q)
-	if err != nil || len(b.Tables) != 1 {
+	if err != nil || len(b.Tables) != 1 || len(piece.PythonIn(q.SQL)) > 0 { // only a job keeps to one run of a function
 		return nil, err
 	}
 	var s *Selection

@@ -22,14 +22,19 @@ const (
 	View   Kind = "view"
 	Macro  Kind = "macro"
 	Schema Kind = "schema"
+	// An Environment has the packages and files of Python functions. It is in no schema, and no SQL names it as such.
+	Environment Kind = "environment"
 )
+
+// DefaultEnvironment, if there is one of that name, serves the functions that name none.
+const DefaultEnvironment = "default"
 
 // Postgres clients are shown one Database. Its schema Public always exists, and also has
 // the loaded tables and the outputs of named jobs.
 const Database, Public = "braid", "public"
 
 // A Key is what a definition is found by. Its names are folded to lower case, and
-// a schema's own key has no Name. Macros have a set of names to themselves.
+// a schema's own key has no Name. Macros have a set of names to themselves, and environments are keyed as macros of no schema.
 type Key struct {
 	_      struct{} `was:"array"`
 	Schema string   `cbor:"1,keyasint"`
@@ -42,12 +47,17 @@ func KeyOf(kind Kind, schema, name string) Key {
 	if schema = sqltext.Fold(schema); schema == "main" {
 		schema = Public
 	}
-	return Key{Schema: schema, Name: sqltext.Fold(name), Macro: kind == Macro}
+	return Key{Schema: schema, Name: sqltext.Fold(name), Macro: kind == Macro || kind == Environment}
 }
+
+// IsEnvironment reports whether KeyOf made it for one.
+func (k Key) IsEnvironment() bool { return k.Macro && k.Schema == "" }
 
 // String is the name by which messages, plans and a job's record know the thing. It has no schema for Public.
 func (k Key) String() string {
-	if k.Name == "" || k.Schema == Public {
+	if k.IsEnvironment() {
+		return "environment " + k.Name
+	} else if k.Name == "" || k.Schema == Public {
 		return cmp.Or(k.Name, k.Schema)
 	}
 	return k.Schema + "." + k.Name
@@ -83,6 +93,10 @@ type Definition struct {
 	Parameters []Parameter `cbor:"5,keyasint,omitempty"`
 	// Tabular marks a macro that is called in FROM.
 	Tabular bool `cbor:"6,keyasint,omitempty"`
+	// Python is set, in place of the Query, in a macro that is a Python function.
+	Python *Python `cbor:"440,keyasint,omitempty"`
+	// Build is the id of an environment's files.
+	Build string `cbor:"441,keyasint,omitempty"`
 }
 
 // Key needs the Schema to be set.
@@ -152,6 +166,8 @@ type Statement struct {
 func (s Statement) Tag() string {
 	switch {
 	case s.Access != nil:
+	case s.Python != nil:
+		return "CREATE FUNCTION"
 	case s.Write == nil || s.Verb == Truncate:
 		return string(s.Verb) + " " + strings.ToUpper(string(s.Kind))
 	case s.Write.Overwrite: // which Postgres lacks

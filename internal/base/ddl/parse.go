@@ -98,7 +98,11 @@ func (p *parser) create(s *Statement) {
 			p.fail("a schema cannot be replaced; use IF NOT EXISTS, or DROP SCHEMA first")
 		}
 	case Macro:
-		p.macro(s)
+		if p.seesFunction() {
+			p.function(s)
+		} else {
+			p.macro(s)
+		}
 	default:
 		p.relation(s)
 	}
@@ -146,7 +150,7 @@ func (p *parser) macro(s *Statement) {
 		s.Parameters = append(s.Parameters, parameter)
 	}
 	if !p.take("as") {
-		p.fail("only DuckDB's macros are supported; write NAME(a, b := 1) AS an expression, or AS TABLE and a query")
+		p.fail("write NAME(a, b := 1) AS an expression, or AS TABLE and a query, or NAME(a TYPE) RETURNS TYPE LANGUAGE PYTHON")
 	}
 	if s.Tabular = p.take("table"); s.Tabular {
 		s.Query = p.rest()

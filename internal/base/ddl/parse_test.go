@@ -7,13 +7,13 @@ import (
 )
 
 var statements = map[string]string{
-	`/* dbt */ create or replace table "braid"."S"."a ""b" as (select 1); -- x`: `{CREATE {table S a "b (select 1) [] false} true false false  [] <nil> <nil>}`,
-	"CREATE VIEW IF NOT EXISTS v(a, b) AS FROM t -- x":                          "{CREATE {view  v SELECT * FROM (FROM t\n) AS \"v\"(\"a\", \"b\") [] false} false true false  [] <nil> <nil>}",
-	"CREATE FUNCTION s.f(a, b := [1, ')']) AS g(a, b)":                          "{CREATE {macro s f SELECT (g(a, b)\n) [{{} a } {{} b [1, ')']}] false} false false false  [] <nil> <nil>}",
-	"CREATE MACRO f() AS TABLE SELECT 1, 2":                                     "{CREATE {macro  f SELECT 1, 2 [] true} false false false  [] <nil> <nil>}",
-	"drop schema if exists braid.s cascade":                                     "{DROP {schema s   [] false} false true true  [] <nil> <nil>}",
-	"ALTER TABLE s.t RENAME TO u":                                               "{ALTER {table s t  [] false} false false false u [] <nil> <nil>}",
-	"CREATE TABLE t PARTITIONED BY (a, b) AS FROM u":                            "{CREATE {table  t FROM u [] false} false false false  [a b] <nil> <nil>}",
+	`/* dbt */ create or replace table "braid"."S"."a ""b" as (select 1); -- x`: `{CREATE {table S a "b (select 1) [] false <nil> } true false false  [] <nil> <nil>}`,
+	"CREATE VIEW IF NOT EXISTS v(a, b) AS FROM t -- x":                          "{CREATE {view  v SELECT * FROM (FROM t\n) AS \"v\"(\"a\", \"b\") [] false <nil> } false true false  [] <nil> <nil>}",
+	"CREATE FUNCTION s.f(a, b := [1, ')']) AS g(a, b)":                          "{CREATE {macro s f SELECT (g(a, b)\n) [{{} a } {{} b [1, ')']}] false <nil> } false false false  [] <nil> <nil>}",
+	"CREATE MACRO f() AS TABLE SELECT 1, 2":                                     "{CREATE {macro  f SELECT 1, 2 [] true <nil> } false false false  [] <nil> <nil>}",
+	"drop schema if exists braid.s cascade":                                     "{DROP {schema s   [] false <nil> } false true true  [] <nil> <nil>}",
+	"ALTER TABLE s.t RENAME TO u":                                               "{ALTER {table s t  [] false <nil> } false false false u [] <nil> <nil>}",
+	"CREATE TABLE t PARTITIONED BY (a, b) AS FROM u":                            "{CREATE {table  t FROM u [] false <nil> } false false false  [a b] <nil> <nil>}",
 
 	"WITH merge AS (SELECT 1), update(a) AS (SELECT 2) SELECT (1) delete FROM merge": "<nil>",
 	"SELECT 'create'":         "<nil>",
@@ -25,7 +25,7 @@ var statements = map[string]string{
 	"CREATE MACRO f() AS 1) FROM (t":                    `CREATE MACRO: syntax error at or near ")"`,
 	"CREATE MACRO f() AS 1, (a) AS a":                   "CREATE MACRO: a macro has one definition",
 	"CREATE MACRO f(a INTEGER) AS a":                    "CREATE MACRO: a parameter cannot have a type",
-	"CREATE FUNCTION f() RETURNS int AS $$1$$":          "CREATE MACRO: only DuckDB's macros",
+	"CREATE FUNCTION f() RETURNS int AS $$1$$":          "CREATE FUNCTION: a Python function needs a parameter",
 	"CREATE TABLE t AS SELECT 1; DROP TABLE u":          "CREATE TABLE: send one statement at a time",
 	"CREATE TABLE t PARTITIONED BY (year(a)) AS FROM u": "CREATE TABLE: PARTITIONED BY takes only names",
 	"DROP TABLE t, u":                                   "DROP TABLE: drop one at a time",

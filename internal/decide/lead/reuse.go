@@ -21,7 +21,7 @@ func (w need) recipe() piece.ID {
 	w.fill(&t)
 	st, spec := w.stage, t.Stage
 	side := spec.Sides[t.Side]
-	if side.Scan == nil || side.Map == "" || spec.Program != nil || len(t.InPlace) > 0 || side.IsTagged() {
+	if side.Scan == nil || side.Map == "" || spec.Program != nil || len(t.InPlace) > 0 || side.IsTagged() || side.Python().MayVary() {
 		return piece.ID{}
 	}
 	met := ^uint64(0)

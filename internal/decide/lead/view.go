@@ -323,7 +323,9 @@ func (w *Work) Usual() (_ time.Duration, known bool) {
 }
 
 // RunsProgram reports whether its stage runs a user's program, rather than SQL.
-func (w *Work) RunsProgram() bool { return w.stage.feed.Stage.Program != nil }
+func (w *Work) RunsProgram() bool {
+	return w.stage.feed.Stage.Program != nil || w.stage.feed.Stage.CallsPython()
+}
 
 // HasOneReducer reports whether its stage cannot be cut into groups, so that one combine takes all of the site's share.
 func (w *Work) HasOneReducer() bool { return w.stage.feed.Stage.Single }

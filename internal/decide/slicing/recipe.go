@@ -68,6 +68,8 @@ func WhyNot(stage *piece.Stage, number int) string {
 		return why
 	} else if len(side.Wholes) > 0 {
 		return "its rows are joined with or filtered by other rows before they are sent"
+	} else if side.Python().MayVary() {
+		return "it calls a Python function that is not declared DETERMINISTIC"
 	}
 	for _, c := range side.Columns {
 		if !survivesParquet(c.Type) {

@@ -92,6 +92,12 @@ func (b *Box) buildRoot() error {
 	if err != nil {
 		return err
 	}
+	shown := map[string]int{}
+	for at, dir := range b.Shown { // now, since one may lie under the staging folder
+		if shown[at], err = unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC); err != nil {
+			return fmt.Errorf("open %s: %w", dir, err)
+		}
+	}
 	if err := unix.Mount("tmpfs", staging, "tmpfs", unix.MS_NOSUID, fmt.Sprint("nr_inodes=20k,size=", b.Memory)); err != nil {
 		return err
 	}
@@ -100,6 +106,9 @@ func (b *Box) buildRoot() error {
 	}
 	for _, path := range slices.Concat(software, javaSettings(), devices) {
 		err = errors.Join(err, show(path, root+path))
+	}
+	for at, tree := range shown {
+		err = errors.Join(err, os.MkdirAll(root+at, 0o755), unix.MoveMount(tree, "", unix.AT_FDCWD, root+at, unix.MOVE_MOUNT_F_EMPTY_PATH), makeReadOnly(root+at))
 	}
 	for path, text := range helpers {
 		err = errors.Join(err, os.WriteFile(root+path, []byte(text), 0o555))
@@ -152,8 +161,11 @@ func show(path, at string) error {
 	default:
 		err = os.WriteFile(at, nil, 0o644)
 	}
-	return errors.Join(err, unix.Mount(path, at, "", unix.MS_BIND|unix.MS_REC, ""),
-		unix.MountSetattr(unix.AT_FDCWD, at, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID}))
+	return errors.Join(err, unix.Mount(path, at, "", unix.MS_BIND|unix.MS_REC, ""), makeReadOnly(at))
+}
+
+func makeReadOnly(mount string) error {
+	return unix.MountSetattr(unix.AT_FDCWD, mount, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID})
 }
 
 // enterRoot lets go of the machine's files. The chroot on top denies the command

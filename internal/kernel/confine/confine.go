@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -36,6 +37,8 @@ type Box struct {
 	Files   map[string][]byte
 	// Hidden folders look empty, should they lie among the installed software.
 	Hidden []string
+	// Shown has more of the machine's folders that it may read, by the paths at which it sees them.
+	Shown map[string]string
 	// Memory bounds all the command's processes together, and apart from that its files.
 	Memory int64
 	// Patience is how long it may neither read nor write.
@@ -75,6 +78,11 @@ func (b *Box) Run(input io.Reader, read func(stdout io.Reader) error) error {
 	if problem := <-unread; problem != nil {
 		return fmt.Errorf("read a command's input: %w", problem)
 	}
+	return w.withStderr(err)
+}
+
+// withStderr may be called once the command has ended.
+func (w *watch) withStderr(err error) error {
 	if failure, ok := errors.AsType[*Failure](err); ok {
 		failure.Stderr = strings.ToValidUTF8(strings.TrimSpace(string(w.stderr)), "?")
 	}
@@ -96,6 +104,8 @@ type watch struct {
 	stdin *os.File
 	fed   atomic.Int64 // bytes that have gone into stdin
 	kill  func()
+	cpu   func() time.Duration
+	turns *turns // of a Server
 	// outputEnded is set while the command waits only for processes that can write no more lines.
 	outputEnded atomic.Bool
 
@@ -154,11 +164,18 @@ func (w *watch) keep(p []byte) {
 	w.stderr = w.stderr[max(len(w.stderr)-tail, 0):]
 }
 
-func (w *watch) progress() int64 {
+// progress gives a number that changes while the command gets on, and how long it may stay the same.
+func (w *watch) progress() (int64, time.Duration) {
+	if w.turns != nil {
+		if open := w.turns.open.Load(); open != nil {
+			return open.number, open.patience
+		}
+		return 0, math.MaxInt64
+	}
 	read := w.fed.Load() - queued(w.stdin)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return read + w.written
+	return read + w.written, w.Patience
 }
 
 const patrolEvery = 50 * time.Millisecond
@@ -171,10 +188,13 @@ func (w *watch) patrol(ticks <-chan time.Time, memory func() int64, checkFolder 
 			return
 		case <-ticks:
 		}
-		if now := w.progress(); now != last {
+		now, patience := w.progress()
+		if now != last {
 			last, idle = now, 0
 		}
-		if idle > w.Patience {
+		if idle > patience && w.turns != nil {
+			w.condemn(&Failure{Reason: fmt.Sprintf("gave no answer for %v (a higher hang_after allows longer)", patience)})
+		} else if idle > patience {
 			remedy := "a higher --hang-after allows longer"
 			if w.outputEnded.Load() {
 				remedy += "; its output has ended, so put `unchecked` before a helper that it means to leave running"

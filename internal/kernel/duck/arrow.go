@@ -24,9 +24,17 @@ func ArrowSchema(db *DB, names []string, types []*Type) (*arrow.Schema, error) {
 	var options c.ArrowOptions
 	c.ConnectionGetArrowOptions(db.conn, &options)
 	defer c.DestroyArrowOptions(&options)
+	handles := make([]c.LogicalType, len(types))
+	for i, t := range types {
+		handles[i] = t.handle
+	}
+	return arrowSchema(options, names, handles)
+}
+
+func arrowSchema(options c.ArrowOptions, names []string, types []c.LogicalType) (*arrow.Schema, error) {
 	handles, texts := make([]unsafe.Pointer, len(types)), make([]*C.char, len(types))
 	for i, t := range types {
-		handles[i], texts[i] = t.handle.Ptr, C.CString(names[i])
+		handles[i], texts[i] = t.Ptr, C.CString(names[i])
 		defer C.free(unsafe.Pointer(texts[i]))
 	}
 	schema := C.calloc(1, C.size_t(unsafe.Sizeof(cdata.CArrowSchema{})))
@@ -43,17 +51,21 @@ func StreamArrow(db *DB, sql string, schema *arrow.Schema, each func(arrow.Recor
 	c.ConnectionGetArrowOptions(db.conn, &options)
 	defer c.DestroyArrowOptions(&options)
 	return db.stream(sql, nil, func(chunk c.DataChunk) error {
-		rows := C.calloc(1, C.size_t(unsafe.Sizeof(cdata.CArrowArray{})))
-		defer C.free(rows)
-		if err := errorOf(C.duckdb_data_chunk_to_arrow(options.Ptr, chunk.Ptr, rows)); err != nil {
-			return err
-		}
-		batch, err := cdata.ImportCRecordBatchWithSchema((*cdata.CArrowArray)(rows), schema)
+		batch, err := toArrow(options, chunk, schema)
 		if err != nil {
 			return err
 		}
 		return each(batch)
 	})
+}
+
+func toArrow(options c.ArrowOptions, chunk c.DataChunk, schema *arrow.Schema) (arrow.RecordBatch, error) {
+	rows := C.calloc(1, C.size_t(unsafe.Sizeof(cdata.CArrowArray{})))
+	defer C.free(rows)
+	if err := errorOf(C.duckdb_data_chunk_to_arrow(options.Ptr, chunk.Ptr, rows)); err != nil {
+		return nil, err
+	}
+	return cdata.ImportCRecordBatchWithSchema((*cdata.CArrowArray)(rows), schema)
 }
 
 func errorOf(handle unsafe.Pointer) error {

@@ -32,8 +32,9 @@ type DB struct {
 	types   map[string]*Type
 	handles []c.LogicalType
 	sources []*Source // of the running statement
-	failure error     // of a source or the tap
+	failure error     // of a source, the tap or a Python function
 	tap     *Tap
+	python  *Python
 }
 
 // Open starts an instance and runs the script that sets it up.
@@ -65,6 +66,7 @@ func Open(script string) (*DB, error) {
 
 // Close frees the instance.
 func (db *DB) Close() {
+	db.python.close()
 	db.disconnect()
 	c.Close(&db.db)
 }
@@ -97,6 +99,7 @@ func (db *DB) Exec(script string) error {
 // Script is Exec, and gives the last statement's VARCHAR values. It binds once
 // where Texts binds twice, which counts when binding means sniffing files.
 func (db *DB) Script(script string) ([][]string, error) {
+	db.python.declare(script)
 	var result c.Result
 	defer c.DestroyResult(&result)
 	if c.Query(db.conn, script, &result) == c.StateError {
@@ -118,6 +121,7 @@ func asTexts(query string) string {
 
 // prepare binds one statement. It refuses a script of several.
 func (db *DB) prepare(sql string, args []string) (c.PreparedStatement, error) {
+	db.python.declare(append([]string{sql}, args...)...)
 	var statement c.PreparedStatement
 	if c.Prepare(db.conn, sql, &statement) == c.StateError {
 		defer c.DestroyPrepare(&statement)
@@ -215,6 +219,7 @@ func (db *DB) Run(sql string, sources ...*Source) error {
 func (db *DB) stream(sql string, sources []*Source, each func(c.DataChunk) error) error {
 	db.sources, db.failure = sources, nil
 	defer func() { db.sources = nil }()
+	defer db.python.unbind()
 	statement, err := db.prepare(sql, nil)
 	if err != nil {
 		return err

@@ -10,6 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // Stop stops a process and the users' commands that it has started. It misses one that is being born, so call it again now and then.
@@ -89,6 +92,18 @@ func Memory(pid int) (sum int64) {
 	}
 	for _, child := range Children(pid) {
 		sum += Memory(child)
+	}
+	return sum
+}
+
+// CPU sums the processor time of the tree's living processes.
+func CPU(pid int) (sum time.Duration) {
+	if process, err := procfs.NewProc(pid); err == nil {
+		stat, _ := process.Stat() // it is zero for a process that has ended
+		sum = time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	for _, child := range Children(pid) {
+		sum += CPU(child)
 	}
 	return sum
 }

@@ -205,16 +205,22 @@ func (c *Cluster) Wait(job *api.Job) (ended *api.Job) {
 // single-machine DuckDB finds in Data, in any order.
 func (c *Cluster) Check(job *api.Job) {
 	c.t.Helper()
-	c.check(job, false)
+	c.check(job, "", false)
 }
 
 // CheckUnconfirmed is Check for when most of the ledger's voters are gone.
 func (c *Cluster) CheckUnconfirmed(job *api.Job) {
 	c.t.Helper()
-	c.check(job, true)
+	c.check(job, "", true)
 }
 
-func (c *Cluster) check(job *api.Job, unconfirmed bool) {
+// CheckAs is Check for a job whose SQL DuckDB cannot run. It demands the rows of another query.
+func (c *Cluster) CheckAs(job *api.Job, sql string) {
+	c.t.Helper()
+	c.check(job, sql, false)
+}
+
+func (c *Cluster) check(job *api.Job, sql string, unconfirmed bool) {
 	c.t.Helper()
 	if job = c.Wait(job); job.State != api.State_FINISHED {
 		c.t.Fatalf("%s\nis %s: %s", job.Sql, job.State.Word(), job.Reason)
@@ -227,7 +233,7 @@ func (c *Cluster) check(job *api.Job, unconfirmed bool) {
 		}
 		return own.Save(ctx, out, dir)
 	})
-	if err := oracle.Check(c.Data, job.Sql, dir, oracle.AnyOrder); err != nil {
+	if err := oracle.Check(c.Data, cmp.Or(sql, job.Sql), dir, oracle.AnyOrder); err != nil {
 		c.t.Fatalf("%s\n%v", job.Sql, err)
 	}
 }

@@ -45,3 +45,10 @@ func lacks(t testing.TB, tool string) {
 	}
 	stop("%s is not installed; run .ci/tools, and set PATH as .ci/run does", tool)
 }
+
+// UV gives the variables with which uv installs the pinned wheels, and asks no package index.
+func UV(t testing.TB) []string {
+	t.Helper()
+	Tool(t, "uv")
+	return []string{"UV_OFFLINE=1", "UV_NO_CONFIG=1", "UV_FIND_LINKS=" + filepath.Dir(Tool(t, "wheels/pinned.txt")), "UV_CACHE_DIR=" + t.TempDir()}
+}

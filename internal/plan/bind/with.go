@@ -55,7 +55,7 @@ func (b *binder) readCTE(c *cte) relation {
 
 // isOnlyScan reports whether a tree is cheap to compute again, and sure to give the same rows.
 func isOnlyScan(n *rel.Node) bool {
-	return n.Op != rel.Join && n.Op != rel.Group && n.Op != rel.Window && n.Op != rel.Opaque && !n.Cuts() && rel.All(n.Inputs, isOnlyScan)
+	return n.Op != rel.Join && n.Op != rel.Group && n.Op != rel.Window && n.Op != rel.Opaque && !n.Cuts() && len(n.PythonSQL()) == 0 && rel.All(n.Inputs, isOnlyScan)
 }
 
 // recursive binds "WITH RECURSIVE c AS (...) FROM c".

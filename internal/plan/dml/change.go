@@ -39,6 +39,8 @@ func (t table) change(ask syntax.Ask, probed Probed) (string, error) {
 	if len(c.branches) > 1 && expressionsOf(probed.Tree, ddl.Matched)[0].Any(isSubquery) {
 		// Each kind of match may have a join of its own, and they must agree on which rows match.
 		return "", refuse("ON cannot have a subquery in a MERGE with several kinds of WHEN; make its value a column of the source")
+	} else if len(c.branches) > 1 && expressionsOf(probed.Tree, ddl.Matched)[0].Any(isPython) {
+		return "", refuse("ON cannot call a Python function in a MERGE with several kinds of WHEN; make its value a column of the source")
 	} else if len(c.branches) == 0 {
 		return t.partitionMarkers() + " LIMIT 0", nil
 	}

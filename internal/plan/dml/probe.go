@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/plan/syntax"
 )
@@ -211,7 +212,7 @@ func (t table) variesInPartition(n syntax.Node, source []string) bool {
 	case "SUBQUERY", "LAMBDA":
 		return true
 	case "FUNCTION":
-		return len(syntax.Arguments(n)) > len(n.List("arguments")) || syntax.Fold(n.Text("function_name")) == "error"
+		return len(syntax.Arguments(n)) > len(n.List("arguments")) || syntax.Fold(n.Text("function_name")) == "error" || isPython(n)
 	case "COLUMN_REF":
 		qualifier, name := syntax.Fold(strings.Join(path[:len(path)-1], ".")), path[len(path)-1]
 		if qualifier == "" && t.place(name) < 0 {
@@ -239,4 +240,8 @@ func or(terms ...string) string {
 		return "true"
 	}
 	return "(" + strings.Join(terms, ") OR (") + ")"
+}
+
+func isPython(n syntax.Node) bool {
+	return strings.HasPrefix(n.Text("function_name"), piece.PythonPrefix)
 }

@@ -152,7 +152,7 @@ func (e *expander) find(kind ddl.Kind, schemas []string, name string) (_ ddl.Def
 			}
 			return d, true
 		}
-		if pastPublic = pastPublic || key.Schema == ddl.Public && kind != ddl.Macro; pastPublic && slices.Contains(e.Loaded, key.Name) {
+		if pastPublic = pastPublic || key.Schema == ddl.Public && !key.Macro; pastPublic && slices.Contains(e.Loaded, key.Name) {
 			break
 		}
 	}

@@ -54,11 +54,13 @@ func (e *expander) call(n syntax.Node, s scope) error {
 	case err != nil:
 		return err
 	case !found:
-		return e.below(n, s)
+		return cmp.Or(refuseWrittenOut(n), e.below(n, s))
 	case d.Tabular:
 		return refuse("macro %s gives a table; call it in FROM", d.Key())
 	case n.Text("class") == "WINDOW" || n.Flag("distinct") || n.Flag("export_state") || n.Child("filter") != nil || len(n.Child("order_bys").List("orders")) > 0:
 		return refuse("macro %s cannot be called with OVER, DISTINCT, FILTER or ORDER BY; write those in its definition", d.Key())
+	case d.Python != nil:
+		return e.python(n, d, arguments, s)
 	}
 	body, err := e.instance(d, arguments, &s)
 	if err != nil {

@@ -196,7 +196,7 @@ func (e *Expr) Within(columns []*Column) bool {
 }
 
 // IsConstant reports whether e has one value for all rows. An unnest of a constant list has not.
-func (e *Expr) IsConstant() bool { return e.Within(nil) && !e.Expands() }
+func (e *Expr) IsConstant() bool { return e.Within(nil) && !e.Expands() && !e.CallsPython() }
 
 // Expanders are the functions that turn one row into any number.
 var Expanders = syntax.Set("unnest unlist generate_subscripts regexp_split_to_table")
@@ -205,9 +205,9 @@ var Expanders = syntax.Set("unnest unlist generate_subscripts regexp_split_to_ta
 func (e *Expr) Expands() bool { return e.Any(func(part *Expr) bool { return Expanders[part.Op] }) }
 
 // Raises reports whether e fails on purpose for some rows, so that it must see
-// no row that the query would not have shown it.
+// no row that the query would not have shown it. Any Python function may.
 func (e *Expr) Raises() bool {
-	return e.Any(func(part *Expr) bool { return part.Op == "error" || part.Op == "assert_true" })
+	return e.Any(func(part *Expr) bool { return part.Op == "error" || part.Op == "assert_true" || part.IsPython() })
 }
 
 // TellsApart reports whether e might differ between equal values of one of the

@@ -185,7 +185,7 @@ func (known repeatability) isSource(in rel.JoinInput) bool { return known.repeat
 
 func (known repeatability) repeats(n *rel.Node) bool {
 	if _, seen := known[n]; !seen {
-		known[n] = repeatsItself(n) && rel.All(n.Inputs, known.repeats) && (n.Op != rel.Reuse || known.repeats(n.Shared.Node))
+		known[n] = repeatsItself(n) && len(n.PythonSQL()) == 0 && rel.All(n.Inputs, known.repeats) && (n.Op != rel.Reuse || known.repeats(n.Shared.Node))
 	}
 	return known[n]
 }

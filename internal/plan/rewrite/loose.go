@@ -90,12 +90,12 @@ func callsOf(n *rel.Node) (calls []call) {
 	return calls
 }
 
-// choices remembers which nodes' rows depend on a sample, or on how ties are broken.
+// choices remembers which nodes' rows depend on a sample, a Python function that may vary, or how ties are broken.
 type choices map[*rel.Node]bool
 
 func (known choices) atOrBelow(n *rel.Node) bool {
 	if _, seen := known[n]; !seen {
-		known[n] = n.Op == rel.Opaque && !n.RowByRow || n.Cuts() || n.Op == rel.Join && n.Kind.BreaksTies() ||
+		known[n] = n.Op == rel.Opaque && !n.RowByRow || n.Cuts() || n.MayVary() || n.Op == rel.Join && n.Kind.BreaksTies() ||
 			slices.ContainsFunc(callsOf(n), func(c call) bool { return c.ordered }) ||
 			n.Op == rel.Reuse && known.atOrBelow(n.Shared.Node) || slices.ContainsFunc(n.Inputs, known.atOrBelow)
 	}

@@ -27,10 +27,12 @@ var passes = []pass{
 	{(*rewriter).propagateOrders, []*rule.Rule{orderPropagation}},
 	{(*rewriter).eliminateSorts, []*rule.Rule{sortElimination}},
 	{(*rewriter).inlineConstants, []*rule.Rule{constantInlining}},
+	{(*rewriter).keyByPython, nil},
 	{(*rewriter).pushPredicates, []*rule.Rule{
 		predicatePushdown, outerJoinSimplification, transitivePredicates, disjunctionPredicates,
 		ctePredicates, semiJoinPushdown, joinReordering, outerJoinReordering,
 	}},
+	{(*rewriter).shareCalls, nil},
 	// Only now is it settled which join has which condition.
 	{(*rewriter).extractJoinKeys, []*rule.Rule{joinKeyExtraction}},
 	// This comes last, because the others move and add what reads a column.

@@ -57,6 +57,8 @@ type splitter struct {
 	dynamic *narrower
 	applied rule.Trace
 	copies  copyCosts
+	// keepsCalls is set once a plan has repeated a call of Python.
+	keepsCalls bool
 }
 
 type closed struct {
@@ -88,9 +90,14 @@ func Stages(job Job) Plan {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
 		s.closed, s.shared, s.dynamic, s.applied = nil, map[*rel.Shared]flow{}, newNarrower(s), nil
 		last := s.output(s.flow(job.Query.Root))
-		if !s.learn() {
-			return s.reachable(last)
+		if s.learn() {
+			continue
 		}
+		plan := s.reachable(last)
+		if s.keepsCalls || !repeatsCalls(job.Query, plan.Stages) {
+			return plan
+		}
+		s.keepsCalls = true
 	}
 }
 
@@ -156,11 +163,11 @@ func (s *splitter) flow(n *rel.Node) flow {
 	}
 	switch n.Op {
 	case rel.Inline:
-		return inline(n)
+		return calls{s}.kept(n, inline(n))
 	case rel.Reuse:
 		return s.reuse(n)
 	case rel.Join:
-		return s.join(n, nil)
+		return calls{s}.kept(n, s.join(n, nil))
 	}
 	inputs := rel.Each(n.Inputs, func(input *rel.Node) flow {
 		if above, join := aggregating(n, input, s.Typist); above != nil {
@@ -187,7 +194,7 @@ func (s *splitter) flow(n *rel.Node) flow {
 		f = s.opaque(n, inputs)
 	}
 	f.size = size
-	return f
+	return calls{s}.kept(n, f)
 }
 
 func filtered(f flow, out []*rel.Column, conds []*rel.Expr) flow {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"braid/internal/base/piece"
 )
 
 var (
@@ -57,6 +59,7 @@ func objection(n Node) string {
 		return "bitstring_agg() would take its bounds from statistics that a job does not have: write bitstring_agg(x, least, greatest)"
 	case volatile[function]:
 		return fmt.Sprintf("%s() is volatile, so a rerun would differ. For a repeatable draw use hash() of a key", function)
+	case strings.HasPrefix(function, piece.PythonPrefix): // only package expand writes one
 	case inward[function], strings.HasPrefix(function, "braid_"), strings.HasPrefix(function, "__internal"):
 		return fmt.Sprintf("a job may not call %s(): it reads the state of a node", function)
 	}

@@ -146,11 +146,11 @@ func paths(loans []store.Loan) (paths []string) {
 
 func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch, times *taskTimes) (err error) {
 	task := kernel.Task{
-		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
+		Op: kernelOps[t.Op], Job: t.Owner, Stage: t.Stage, Wholes: map[piece.ID][]string{},
 		Rows: t.Rows, Quick: t.Quick,
 		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Verdicts: len(t.Outputs), Publish: t.Durable, Dense: t.Dense,
 	}
-	if task.Dir, err = w.store.TempDir(); err != nil {
+	if err := w.furnish(ctx, &task); err != nil {
 		return err
 	}
 	defer os.RemoveAll(task.Dir)

@@ -25,6 +25,9 @@ func reportable(err error, stage *piece.Stage, node piece.Node) string {
 	}
 	sawRows := kernel.ClassOf(err) != kernel.Other || errors.Is(err, lake.ErrDamaged) || errors.As(err, new(*plan.Refusal))
 	if stage == nil || !stage.Reads.Restricts() || !sawRows {
+		if kernel.IsFunctionError(err) {
+			return fmt.Sprintf("at site %s, on node %s, %v", node.Site(), node, err)
+		}
 		short := withShortValues(err.Error(), stage)
 		if short == err.Error() {
 			return withUsersColumn(short, stage)

@@ -35,6 +35,9 @@ const (
 
 // A Worker is one node's share of its site's work.
 type Worker struct {
+	// Environments must be set before Run, if any task may call Python.
+	Environments OpenEnvironment
+
 	mesh      *mesh.Mesh
 	store     *store.Store
 	pool      *kernel.Pool

@@ -11,6 +11,7 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/auth"
@@ -129,7 +130,7 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	switch {
 	case failure != nil:
 		return nil, failure
-	case len(expanded.Relations) > 0:
+	case len(expanded.Relations) > 0, len(piece.PythonIn(expanded.SQL)) > 0:
 		return s.askCluster(ctx, sql)
 	case expanded.SQL != sql:
 		return s.query(ctx, expanded.SQL)

@@ -20,12 +20,12 @@ import (
 func TestEveryProcedureNeedsItsRole(t *testing.T) {
 	c := start(t, "a/0")
 	reading := []string{"Jobs", "GetJob", "Status", "Watch", "Explain", "TablesRead", "GetOutput", "ReadPart", "Tables", "Catalog", "Grants", "Loads", "Keep", "Nodes", "Doctor",
-		"Forecast", "History"}
+		"Forecast", "History", "Environments"}
 	allowed := map[string][]string{"": nil}
 	for role, procedures := range map[string][]string{
 		"monitor": {"Nodes", "Doctor", "Forecast"},
 		"read":    reading,
-		"submit":  append([]string{"Submit", "PlanRead", "SelectPart", "Cancel", "Retry", "Drop"}, reading...),
+		"submit":  append([]string{"Submit", "PlanRead", "SelectPart", "Cancel", "Retry", "Drop", "BeginEnvironment", "PutEnvironmentChunk", "AddEnvironment", "RemoveEnvironment"}, reading...),
 		"load":    {"AnnounceLoad", "Forgo", "BeginLoad", "PutSplit", "ReuseSplits", "Readers", "ReadFiles", "ListSplits", "CommitLoad", "RenewLoad", "AbortLoad", "Revert", "Seal", "Attach"},
 	} {
 		allowed[must(c.admin("a").SetUser(c.ctx, &api.User{Name: role, Roles: []string{role}}))] = procedures

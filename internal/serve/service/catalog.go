@@ -154,7 +154,9 @@ var definedKinds = map[ddl.Kind]api.Relation_Kind{
 func definedRelation(d ledger.Definition) *api.Relation {
 	r := &api.Relation{Schema: d.Schema, Name: d.Name, Kind: definedKinds[d.Kind], Owner: d.Owner, Columns: each(d.Columns, columnOf),
 		Job: string(d.Job), Rows: d.Rows, Bytes: d.Bytes, Partial: d.Partial, Definition: d.Query, PartitionBy: d.PartitionBy, Writes: d.Writes()}
-	if d.Kind == ddl.Macro {
+	if d.Python != nil {
+		r.Definition, r.Python = d.PythonSQL(), true
+	} else if d.Kind == ddl.Macro {
 		r.Definition = d.Signature() + " AS " + d.Body(d.Query)
 	}
 	return r

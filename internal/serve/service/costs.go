@@ -25,7 +25,7 @@ const (
 func costOf(procedure string, c Config) budget.Cost {
 	cost := budget.Cost{Request: maxRequest, Dir: c.Store.TempDir, Decoded: mostDecoded, Answer: oneRecord}
 	switch procedure {
-	case api.BraidPutSplitProcedure:
+	case api.BraidPutSplitProcedure, api.BraidPutEnvironmentChunkProcedure:
 		cost.Streamed = true
 	case api.BraidBeginLoadProcedure, api.BraidAnnounceLoadProcedure:
 		cost.Request, cost.Answer = maxLoadRequest, oneFile

@@ -252,6 +252,8 @@ func (d *definer) create(ctx context.Context) (j ledger.Job, err error) {
 func (d *definer) check(ctx context.Context, made *ledger.Definition) error {
 	if d.Kind == ddl.Schema {
 		return nil
+	} else if d.Python != nil {
+		return d.checkFunction(ctx, made)
 	}
 	spec, p := d.spec, &preparer{Service: d.service, from: d.from, foresight: maxForesight}
 	if d.Kind == ddl.View {

@@ -10,6 +10,8 @@ import (
 	"braid/api"
 	"braid/internal/base/ddl"
 	"braid/internal/base/fair"
+	"braid/internal/base/piece"
+	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 	"braid/internal/plan/expand"
@@ -78,6 +80,9 @@ func (p *preparer) adopt(ctx context.Context, spec *ledger.Spec, res expand.Resu
 	}
 	if len(res.SQL) > maxExpanded {
 		return refuse("with its views and macros written out, the query has %d bytes, and the limit is %d; keep some of them as tables", len(res.SQL), maxExpanded)
+	}
+	if used := piece.PythonIn(res.SQL).Environments(); len(used) > kernel.MaxEnvironments {
+		return refuse("the query's functions run in %d environments, and the limit is %d; put their packages and files in fewer", len(used), kernel.MaxEnvironments)
 	}
 	spec.Expanded, spec.Inputs = cmp.Or(res.SQL, spec.Expanded), maps.Collect(maps.All(spec.Inputs))
 	for _, key := range res.Tables {

@@ -97,12 +97,12 @@ func foreseeReuse(stage *piece.Stage, offers []job.Offer, to *api.Stage) {
 }
 
 func stageOf(stage piece.Stage) *api.Stage {
-	return &api.Stage{Id: stage.ID.String(), Title: stage.Title, Reduce: stage.Reduce, Single: stage.Single, Bytes: stage.Bytes,
+	return &api.Stage{Id: stage.ID.String(), Title: stage.Title, Reduce: piece.WithPythonNames(stage.Reduce), Single: stage.Single, Bytes: stage.Bytes,
 		Sides: each(stage.Sides, sideOf), Residency: job.Residency(&stage)}
 }
 
 func sideOf(side piece.Side) *api.Side {
-	out := &api.Side{Map: side.Map, Combine: side.Combine, Input: &api.Side_Stage{Stage: side.From.String()}}
+	out := &api.Side{Map: piece.WithPythonNames(side.Map), Combine: side.Combine, Input: &api.Side_Stage{Stage: side.From.String()}}
 	if side.Scan != nil {
 		out.Input = &api.Side_Table{Table: side.Scan.Table}
 	}

@@ -21,6 +21,14 @@ import (
 
 // PutSplit stores one split of an open load on three of this site's nodes.
 func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api.PutSplitRequest]) (*api.PutSplitResponse, error) {
+	return upload{s}.store(ctx, stream, func(load *api.Load, _ piece.File) error { return s.checkOpen(ctx, load) })
+}
+
+// An upload is one file that a client streams to this site.
+type upload struct{ *Service }
+
+// store keeps it for the owner that the stream names, if a check of the two passes.
+func (s upload) store(ctx context.Context, stream *connect.ClientStream[api.PutSplitRequest], check func(*api.Load, piece.File) error) (*api.PutSplitResponse, error) {
 	if !stream.Receive() {
 		return nil, cmp.Or(stream.Err(), invalid("a split needs a header"))
 	}
@@ -29,7 +37,7 @@ func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkOpen(ctx, head.Load); err != nil {
+	if err := check(head.Load, file); err != nil {
 		return nil, err
 	}
 	dir, err := s.Store.TempDir()

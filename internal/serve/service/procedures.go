@@ -46,6 +46,12 @@ var procedures = map[string]procedure{
 	api.BraidRetryProcedure:      {auth.Submit, onAnswer(redactChange)}, // and checkRetry
 	api.BraidDropProcedure:       {auth.Submit, showsNoData},            // of a table: Administer
 
+	api.BraidEnvironmentsProcedure:        {auth.Read, showsNoData},
+	api.BraidBeginEnvironmentProcedure:    {auth.Submit, showsNoData},
+	api.BraidPutEnvironmentChunkProcedure: {auth.Submit, showsNoData},
+	api.BraidAddEnvironmentProcedure:      {auth.Submit, showsNoData},
+	api.BraidRemoveEnvironmentProcedure:   {auth.Submit, showsNoData},
+
 	api.BraidAnnounceLoadProcedure: {auth.Load, showsNoData},
 	api.BraidForgoProcedure:        {auth.Load, showsNoData},
 	api.BraidBeginLoadProcedure:    {auth.Load, forLoaders},

@@ -2,11 +2,9 @@ package service
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"braid/api"
@@ -27,7 +25,7 @@ func (s *Service) programOf(req *api.SubmitRequest, spec *ledger.Spec) (*piece.P
 	case p == nil:
 		return nil, nil
 	case !s.Programs:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("programs are off; an operator can allow them with `programs: true` in every node's configuration"))
+		return nil, errNoPrograms
 	case req.Sql != "" || p.Table == "":
 		return nil, invalid("a program needs a table to read, and no SQL")
 	case proto.Size(p) > maxProgram:

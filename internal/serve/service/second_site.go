@@ -74,6 +74,8 @@ func confirmsChange(s *Service, req connect.AnyRequest, answer any) bool {
 		return answer.(*api.AttachResponse).GetLocation() != ""
 	case api.BraidRemoveProcedure: // a node that has removed itself can ask no other
 		return !isOwnRemoval(s, req)
+	case api.BraidAddEnvironmentProcedure, api.BraidRemoveEnvironmentProcedure:
+		return true
 	case api.BraidDetachProcedure, api.BraidRevertProcedure, api.BraidDropProcedure,
 		api.BraidDeclareProcedure, api.BraidRetainProcedure,
 		api.BraidCancelProcedure, api.BraidRetryProcedure, api.BraidKeepProcedure, api.BraidRestrictProcedure, api.BraidReleaseProcedure, api.BraidCopyByProcedure,

@@ -118,7 +118,7 @@ func Register(config Config) Binder {
 		if cost.Request >= maxPageRequest {
 			options = append(options, connect.WithCodec(weighingCodec{}))
 		}
-		_, handler := api.NewBraidHandler(handlers{directReads{s}, grantLists{s.Ledger}, residencies{s}, copyKeys{s}, monitoring{s.Ledger, s.Survey}}, options...)
+		_, handler := api.NewBraidHandler(handlers{directReads{s}, grantLists{s.Ledger}, residencies{s}, copyKeys{s}, environments{s}, monitoring{s.Ledger, s.Survey}}, options...)
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Admit(needs.role, cost, handler))
 	}
 	return Binder{s}
@@ -130,6 +130,7 @@ type handlers struct {
 	grantLists
 	residencies
 	copyKeys
+	environments
 	monitoring
 }
 

@@ -62,15 +62,24 @@ func (f *Files) Put(ctx context.Context, owner piece.Owner, data []byte) error {
 
 // Get reads a file at a site.
 func (f *Files) Get(ctx context.Context, file piece.File, site piece.Site) ([]byte, error) {
-	return f.cache.get(ctx, file.Hash, string(site), func(ctx context.Context) ([]byte, error) { return f.fetch(ctx, file, site) })
+	return f.cache.get(ctx, file.Hash, string(site), func(ctx context.Context) ([]byte, error) { return f.Read(ctx, file, site) })
 }
 
 // GetAnywhere reads a file at this site, or else at its own, or else at any.
 func (f *Files) GetAnywhere(ctx context.Context, file piece.File, own piece.Site) ([]byte, error) {
+	return f.anywhere(ctx, file, own, f.Get)
+}
+
+// ReadAnywhere is GetAnywhere without the cache.
+func (f *Files) ReadAnywhere(ctx context.Context, file piece.File, own piece.Site) ([]byte, error) {
+	return f.anywhere(ctx, file, own, f.Read)
+}
+
+func (f *Files) anywhere(ctx context.Context, file piece.File, own piece.Site, read func(context.Context, piece.File, piece.Site) ([]byte, error)) ([]byte, error) {
 	why := tabledb.ErrListLost
 	rest := slices.DeleteFunc(f.mesh.Sites(), func(s piece.Site) bool { return s == f.here || s == own })
 	for _, site := range slices.Compact(append([]piece.Site{f.here, own}, rest...)) {
-		data, err := f.Get(ctx, file, site)
+		data, err := read(ctx, file, site)
 		if err == nil || ctx.Err() != nil {
 			return data, err
 		} else if !errors.Is(err, tabledb.ErrListLost) {
@@ -80,8 +89,8 @@ func (f *Files) GetAnywhere(ctx context.Context, file piece.File, own piece.Site
 	return nil, why
 }
 
-// fetch ends by itself: every step has a limit, or is given up when it stalls.
-func (f *Files) fetch(ctx context.Context, file piece.File, site piece.Site) ([]byte, error) {
+// Read is Get without the cache. It ends by itself: every step has a limit, or is given up when it stalls.
+func (f *Files) Read(ctx context.Context, file piece.File, site piece.Site) ([]byte, error) {
 	if file.Size < 0 || file.Size > splitlist.MaxSize {
 		return nil, fmt.Errorf("%w: it has %d bytes", splitlist.ErrMalformed, file.Size)
 	}
