@@ -83,8 +83,10 @@ func (l Loader) Forgo(ctx context.Context, table string, w tabledb.Waiver, silen
 // Run it on a goroutine of its own.
 func (l Loader) AnswerBarriers(ctx context.Context) {
 	_ = l.Log.FollowGrants(ctx, func(table string) {
-		if s, err := l.Log.Publishing.Read(ctx, table); err == nil && (!s.IsInStep() || s.Grant.State == tabledb.GrantAsked) {
+		if s, err := l.Log.Publishing.Read(ctx, table); err == nil && s.Grant.State == tabledb.GrantAsked {
 			_ = l.Log.Publisher.Flush(ctx, table) // the barrier then fails
+		} else if err == nil && !s.IsInStep() { // nobody waits for this, so a flush could publish a test's next load
+			_ = l.Log.Publishing.Follow(ctx, s)
 		}
 	})
 }

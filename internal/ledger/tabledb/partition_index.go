@@ -203,6 +203,7 @@ func (c *comparison) mayHaveMovedFolder() bool {
 // only those are looked up by their bytes as well as found by Marks.
 func offerOf(found []Finding) (offer Offer) {
 	for _, f := range found {
+		offer.Sources = slices.Grow(offer.Sources, len(f.Listed))
 		for _, file := range f.Listed {
 			s := Source{ID: file.Content, Partition: f.Partition, Fingerprint: Fingerprint{Content: file.Content, Paths: []uint64{file.Path}, Empty: true}}
 			offer.Sources = append(offer.Sources, s)
