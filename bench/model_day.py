@@ -58,7 +58,7 @@ def series_of(slice_attempt: str) -> str:
 class DayModel(model.Model):
     """All sizes are worked out at the recorded scale, and then multiplied."""
 
-    def __init__(self, run: model.Run, stored_bytes: float | None) -> None:
+    def __init__(self, run: model.Run, scale: float, stored_bytes: float | None) -> None:
         self.row_bytes: dict[str, np.ndarray] = {}
         for stage in run.stages.values():
             for (side, _), scan in stage.scans.items():
@@ -66,7 +66,7 @@ class DayModel(model.Model):
                 sums += scan.bytes, scan.rows
         self.day_rows = {table: rows * run.scale for table, (rows, _) in freight_days.TABLES.items()}
         self.day_bytes = float(sum(self.bytes_of(table, rows) for table, rows in self.day_rows.items()))
-        super().__init__(run, None, run.scale * (stored_bytes or self.day_bytes) / self.day_bytes)
+        super().__init__(run, None, run.scale * stored_bytes / self.day_bytes if stored_bytes else scale)
         self.night = [name for name in run.owners if not record.SLICE.match(run.owners[name])]
         self.slices = {owner: stage for (owner, _), stage in run.stages.items() if record.SLICE.match(owner)}
         self.static: dict[str, list[Json]] = {}
@@ -208,16 +208,18 @@ def main() -> None:
     parser.add_argument("dir", type=Path)
     parser.add_argument("--run", default=reference.recorded("warehouse.xz"), help="by default one that is kept in recorded/")
     parser.add_argument("--seed", type=int, help="enlarge it to the reference night: 60 TB a day on 1,000 nodes, with this seed's links and faults")
+    parser.add_argument("--night", type=Path, help="or give it the size, machines and links of a folder that spread_warehouse_plan.py has written")
     parser.add_argument("--shrink", type=float, default=1, help="divides its data, nodes and links alike, so that it takes about as long and is quicker to play")
     parser.add_argument("--loads", type=int, default=24, help="how many bring each table's day")
     parser.add_argument("--gateway-mbps", type=float, default=1100, help="the most that one of its links carries")
     parser.add_argument("--recurring", action="store_true", help="leave out the night's new jobs, but not its edited ones")
     args = parser.parse_args()
     recording = record.read(Path(args.run))
-    day = DayModel(model.Run(f"{args.run}@{recording['scale']}"), args.seed and STORED_BYTES / args.shrink)
+    like = record.setting(args.night) if args.night else recording
+    day = DayModel(model.Run(f"{args.run}@{recording['scale']}"), like["scale"], args.seed and STORED_BYTES / args.shrink)
     day.night = [name for name in day.night if not (args.recurring and name.startswith("new_"))]
-    profile = day.profile(args.loads, 3600 if args.seed else recording["hour_s"])
-    scenario = reference.cluster(args.seed, args.shrink, args.gateway_mbps) if args.seed else recording["scenario"]
+    profile = day.profile(args.loads, 3600 if args.seed else like["hour_s"])
+    scenario = reference.cluster(args.seed, args.shrink, args.gateway_mbps) if args.seed else like["scenario"]
     (args.dir / "jobs").mkdir(parents=True, exist_ok=True)
     for name in day.night:
         (args.dir / "jobs" / f"{name}.sql").write_text("-- The simulator has this job's plan in profile.json.\n")

@@ -11,6 +11,7 @@ from typing import Any
 
 Event = dict[str, Any]
 TIMING = {"task", "job begins", "job written", "ledger call", "processors", "site state", "link state"}  # the messages that say where time goes
+PROFILE = {"profile plan", "profile feed", "profile layout", "profile scan", "profile task"}  # those from which the simulator takes its jobs
 FIELD = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S*)')
 DURATIONS = {"took", "fetched", "computed", "cpu"}
 NUMBERS = {"bytes", "unsent", "rate", "queued", "delivered", "slots", "idle", "waiting", "cores"}

@@ -240,7 +240,8 @@ def digest(args):
         (args.out / node.name).parent.mkdir(parents=True, exist_ok=True)
         with lzma.open(args.out / f"{node.name}.log.xz", "wt", preset=3) as kept:
             for at, entry in node.entries(args.start):
-                if at > -DIGEST_FROM_S and (entry["msg"] in node_logs.TIMING or entry["level"] in ("WARN", "ERROR")):
+                is_timing = entry["msg"] in node_logs.TIMING or entry["level"] in ("WARN", "ERROR")
+                if at > -DIGEST_FROM_S and is_timing or args.profile and entry["msg"] in node_logs.PROFILE:
                     print(json.dumps(entry, separators=(",", ":")), file=kept)
 
 
@@ -276,6 +277,7 @@ if __name__ == "__main__":
     own[write].add_argument("--nodes", type=int, default=0, help="in all, shared among the sites as the data is; the default is one a machine")
     own[write].add_argument("--steady", type=float, metavar="STRETCH", help="constant links, and the night's own jobs and four faults this many times later")
     own[digest].add_argument("out", type=Path)
+    own[digest].add_argument("--profile", action="store_true", help="also keep what record.py reads, which is several times as large")
     for verb in (watch, tally, digest):
         own[verb].add_argument("--start", type=int, required=True, help="time 0, in Unix seconds")
     own[watch].add_argument("--before", type=int, default=0, help="how many seconds before time 0 to begin")

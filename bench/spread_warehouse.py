@@ -65,7 +65,8 @@ class Shipper:
     def ship(self, ships: list[dict], dawn: float) -> None:
         for ship in ships:
             time.sleep(max(0, dawn + ship["at"] - time.time()))
-            failed = self.braid("load", ship["table"], *ship["files"], *["--skip-loaded"] * ship["resent"])
+            # Every machine's folder has the same path, and lacks the others' files. Without --append that looks like a folder that was written again.
+            failed = self.braid("load", "--append", ship["table"], *ship["files"], *["--skip-loaded"] * ship["resent"])
             size = 0 if ship["resent"] else sum((self.m.work / file).stat().st_size for file in ship["files"])
             print(json.dumps({"table": ship["table"], "loaded": size, "late_s": time.time() - dawn - ship["at"], "failed": failed}) + "\n", end="", flush=True)
 

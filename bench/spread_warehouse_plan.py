@@ -102,7 +102,7 @@ def write(args: argparse.Namespace, plan: Plan) -> None:
     days = {night: {"date": str(data.date(night)), "day_s": plan.seconds(night, 24)} for night in plan.nights}
     (root / "days.json").write_text(json.dumps({
         "macros": data.macros, "small_tables": SMALL_TABLES, "creates": [model.create for model in plan.recurring if model.create],
-        "first_date": str(data.date(2 - jobs.WINDOW_DAYS)), "days": days}, indent=1))
+        "scale": args.scale, "hour_s": args.hour_s, "first_date": str(data.date(2 - jobs.WINDOW_DAYS)), "days": days}, indent=1))
     dark_from, dark_until = (plan.seconds(plan.last, hour) for hour in (DARK_FROM, DARK_UNTIL))
     print(f"The last day is night {plan.last}'s, and takes {days[plan.last]['day_s']:.0f} s. {plan.new_share:.0%} of its night's bytes are new work.\n"
           f"Until {dark_from:.0f} s into it, links have {args.lift:g} times the rates of scenario.yaml. Then they have those rates, "

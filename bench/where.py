@@ -112,6 +112,10 @@ class Run:
             "idle": total["idle_s"],
         }
 
+    def cpu_s(self) -> float:
+        """Of tasks and nodes."""
+        return sum(list(self.cores(self.start, self.end).values())[:2])
+
     def slots(self, start: float, end: float) -> dict[str, float]:
         sites = grouped(self.events["site state"], lambda event: event["site"]).values()
         spans: dict[str, Callable[[Event], tuple[float, float]]] = {
@@ -143,8 +147,8 @@ class Run:
 
 
 def show_limits(run: Run, limit: float | None) -> None:
-    length, cores, loads = run.end - run.start, list(run.cores(run.start, run.end).values()), run.link_loads()
-    count, cpu = sum(int(machine[0]["cores"]) for machine in run.machines), cores[0] + cores[1]
+    length, loads = run.end - run.start, run.link_loads()
+    count, cpu = sum(int(machine[0]["cores"]) for machine in run.machines), run.cpu_s()
     rows: list[tuple[str, object]] = [(f"**The run,** with {len(run.jobs)} jobs on {len(run.nodes)} nodes, s", length)]
     if limit:
         rows += [("The limit, as given, s", limit), ("**The run over the limit**", f"{length / limit:.2f}")]

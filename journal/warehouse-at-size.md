@@ -39,3 +39,8 @@ On eight loopback hosts, unshaped, on crowded cores, with the binary of 8f4f34e1
 | The cold night, seed 30273 | 155 jobs failed, rightly: a fault wiped the only node of a site. The script now kills such a node instead. Then all 200 were right by both oracles, and all four planted rows were found |
 
 Shaping and the dark half hour are the network's part, so the rehearsal has neither.
+
+## A pilot first
+
+A run costs its CPU time divided by how busy the cores are, however many machines share it. Nobody has measured the CPU time of a row of this workload on splits of real size.
+So a pilot on 30 machines of two cores, with as many rows for each core as the full run, is to answer: what does a unit of scale cost by day and by night, and so which scale and rates can 300 core-hours buy?
