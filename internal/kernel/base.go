@@ -32,14 +32,15 @@ type baseMaker struct {
 	*engine
 	task   *Task
 	pieces []*lane.File
+	inner  bool                // as in packLabel
 	sorted map[int]*lane.Block // by side, with keys
 	spools []*lane.Spool
 }
 
 // newBaseMaker's caller must close it, after the last use of any base.
-func (e *engine) newBaseMaker(t *Task) (*baseMaker, error) {
+func (e *engine) newBaseMaker(t *Task, inner bool) (*baseMaker, error) {
 	pieces, err := openAll(t.Inputs[1:])
-	return &baseMaker{engine: e, task: t, pieces: pieces, sorted: map[int]*lane.Block{}}, err
+	return &baseMaker{engine: e, task: t, pieces: pieces, inner: inner, sorted: map[int]*lane.Block{}}, err
 }
 
 func (m *baseMaker) close() {
@@ -101,16 +102,27 @@ func (m *baseMaker) side(i int) (*lane.Block, error) {
 	}
 	sorted := m.newSorter(m.task, f)
 	defer sorted.close()
-	sorted.runBytes, sorted.memory, sorted.order.BreakTies = baseRunBytes, baseMergeBytes, f.folds == nil
+	if m.inner { // Combine has seen that there is such a range, and that it does not matter where the sort spills
+		sorted.keys, _ = f.innerRange(m.task.Keys)
+		sorted.slot = m.memory
+	} else {
+		sorted.runBytes, sorted.memory, sorted.keys = baseRunBytes, baseMergeBytes, m.task.Keys
+	}
+	sorted.order.BreakTies, sorted.order.Totally = f.folds == nil, f.folds == nil
 	if err := errors.Join(m.addPieces(i, sorted), m.addSlices(i, sorted)); err != nil {
 		return nil, err
 	}
 	folder, folded := f.keyedFolder(), f.newKeyedBlock()
 	m.sorted[i], _, err = m.hold(folded.Kinds(), func(add func(*lane.Block) error) error {
-		return sorted.finish(func(rows lane.Sorted) error {
+		keys := newWholeKeys(f, func(rows lane.Sorted) error {
 			folder.Take(folded, rows, len(rows.Order))
+			f.levelFloats(folded)
 			return add(folded)
 		})
+		if err := sorted.finish(keys.add); err != nil {
+			return err
+		}
+		return keys.flush()
 	})
 	return m.sorted[i], err
 }
@@ -129,6 +141,9 @@ func (m *baseMaker) addPieces(i int, to *sorter) error {
 
 // addSlices adds those of the slices' rows that are in the group.
 func (m *baseMaker) addSlices(i int, to *sorter) error {
+	if m.task.SlicesIn != "" {
+		return m.addSlicedRun(i, to)
+	}
 	if i >= len(m.task.Slices) || len(m.task.Slices[i]) == 0 {
 		return nil
 	}
@@ -145,7 +160,7 @@ func (m *baseMaker) addSlices(i int, to *sorter) error {
 		if err != nil {
 			return err
 		}
-		if err := m.addWithinGroup(s, &m.task.Stage.Sides[i], query, to); err != nil {
+		if err := s.streamKeyed(&m.task.Stage.Sides[i], to.form, query, to.addWithin()); err != nil {
 			return err
 		}
 		paths = paths[run.Parts:]
@@ -178,10 +193,20 @@ func (m *baseMaker) slicedRows(i int, paths []string, run piece.StoredRun, f for
 	return s, shaped(side.Columns, side.Map), s.defineWholes(side.Wholes, m.task.Wholes)
 }
 
-func (m *baseMaker) addWithinGroup(s *scope, side *piece.Side, query string, to *sorter) error {
-	keys, kept := m.task.Keys, to.newKeyedBlock()
+// addSlicedRun adds the slices' rows from the piece that they were combined into.
+func (m *baseMaker) addSlicedRun(i int, to *sorter) error {
+	files, err := openAll([]string{m.task.SlicesIn})
+	if err == nil && isSliced(files[0]) {
+		to.spilled = append(to.spilled, runsOf(files[:1], i)...)
+	}
+	return err
+}
+
+// addWithin is add for only the rows that have the sorter's keys.
+func (s *sorter) addWithin() func(*lane.Block) error {
+	keys, kept := s.keys, s.newKeyedBlock()
 	var within []int32
-	return s.streamKeyed(side, to.form, query, func(b *lane.Block) error {
+	return func(b *lane.Block) error {
 		within = within[:0]
 		for row := range b.Rows {
 			if key := keysOf(b).At(row); bytes.Compare(key, keys.From) >= 0 && (len(keys.Before) == 0 || bytes.Compare(key, keys.Before) < 0) {
@@ -189,12 +214,12 @@ func (m *baseMaker) addWithinGroup(s *scope, side *piece.Side, query string, to 
 			}
 		}
 		if len(within) == b.Rows {
-			return to.add(b)
+			return s.add(b)
 		}
 		kept.Reset()
 		kept.Gather(b, within)
-		return to.add(kept)
-	})
+		return s.add(kept)
+	}
 }
 
 // query runs SQL that treats each key by itself, on a range of keys at a time. The views are of the sides from the first on.

@@ -68,15 +68,20 @@ type night struct {
 
 var halving = []int{0, 12, 18, 21, 23, 24}
 
-// night makes slices between the edges, but for the last stretch, which three sites send. The middle one reads the slices too.
-func (j slicedJob) night(r *rig, rows int, edges []int, keys piece.Range) night {
-	check(r, r.db.Exec(fmt.Sprintf("CREATE OR REPLACE MACRO total() AS %d", rows)))
+func (j slicedJob) stage(r *rig) *piece.Stage {
 	stage, views := &piece.Stage{Reduce: j.reduce}, []string{}
 	for i, s := range j.sides {
 		alone, _ := s.stage(r, 0, 1)
 		stage.Sides, views = append(stage.Sides, alone.Sides[0]), append(views, fmt.Sprintf("side%d AS (%s)", i, noRows(alone.Columns)))
 	}
 	stage.Columns = r.columns("WITH " + strings.Join(views, ", ") + j.reduce)
+	return stage
+}
+
+// night makes slices between the edges, but for the last stretch, which three sites send. The middle one reads the slices too.
+func (j slicedJob) night(r *rig, rows int, edges []int, keys piece.Range) night {
+	check(r, r.db.Exec(fmt.Sprintf("CREATE OR REPLACE MACRO total() AS %d", rows)))
+	stage := j.stage(r)
 	n := night{pack: Task{Op: Pack, Stage: stage, Slices: make([][]string, len(j.sides)), Keys: keys}}
 	var mapped [3][]string
 	for i, s := range j.sides {

@@ -63,10 +63,10 @@ func runsOf(files []*lane.File, side int) (runs [][]lane.Extent) {
 	return runs
 }
 
-func newFiles(t *Task) []*lane.Writer {
+func newFiles(t *Task, label []byte) []*lane.Writer {
 	files := make([]*lane.Writer, len(t.Bounds)+1)
 	for g := range files {
-		files[g] = lane.NewWriter(t.output(g), nil)
+		files[g] = lane.NewWriter(t.output(g), label)
 	}
 	return files
 }

@@ -16,23 +16,36 @@ func (e *engine) combine(t *Task) (Result, error) {
 		return Result{}, err
 	}
 	slices.SortStableFunc(inputs, func(a, b *lane.File) int { return bytes.Compare(a.Label, b.Label) })
-	files := newFiles(t)
-	for side := range t.Stage.Sides {
-		if runs := runsOf(inputs, side); len(runs) > 0 {
-			if err := e.combineSide(t, side, runs, files); err != nil {
-				return Result{}, err
-			}
-		}
+	if t.SlicesFrom != nil {
+		return e.combineApart(t, inputs)
+	}
+	files := newFiles(t, nil)
+	if err := e.combineSides(t, inputs, files, nil); err != nil {
+		return Result{}, err
 	}
 	return closeAll(files)
 }
 
-func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*lane.Writer) error {
+// combineSides adds the inputs' rows to each group's file. If they come from slices, it is given a slicedRun for each.
+func (e *engine) combineSides(t *Task, inputs []*lane.File, files []*lane.Writer, sliced []slicedRun) error {
+	for side := range t.Stage.Sides {
+		if runs := runsOf(inputs, side); len(runs) > 0 {
+			out := &pieceWriter{side: side, files: files, coding: t.linkCoding(), bounds: t.Bounds, sliced: sliced}
+			if err := e.combineSide(t, runs, out); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *engine) combineSide(t *Task, runs [][]lane.Extent, out *pieceWriter) error {
+	side := out.side
 	f, err := e.formOf(&t.Stage.Sides[side])
 	if err != nil {
 		return err
 	}
-	out := &pieceWriter{side: side, files: files, coding: t.linkCoding(), bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
+	out.pending, out.folder = f.newBlock(), lane.Folder{Folds: f.folds}
 	sorted := e.newSorter(t, f)
 	defer sorted.close()
 	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
@@ -97,6 +110,8 @@ type pieceWriter struct {
 	pending *lane.Block
 	// finish, if it is set, may change each block before it is written.
 	finish func(*lane.Block)
+	// sliced is set, by group, if the rows come from slices.
+	sliced []slicedRun
 }
 
 func (w *pieceWriter) add(rows lane.Sorted) error {
@@ -112,7 +127,11 @@ func (w *pieceWriter) add(rows lane.Sorted) error {
 		if w.group < len(w.bounds) {
 			n = sort.Search(n, func(i int) bool { return bytes.Compare(rows.Key(i), w.bounds[w.group]) >= 0 })
 		}
-		rows = w.folder.Take(w.pending, rows, min(n, few))
+		rest := w.folder.Take(w.pending, rows, min(n, few))
+		if taken, _ := rows.Split(len(rows.Order) - len(rest.Order)); w.sliced != nil {
+			w.sliced[w.group].see(w.side, taken)
+		}
+		rows = rest
 	}
 	return nil
 }
@@ -121,6 +140,9 @@ func (w *pieceWriter) flush() error {
 	defer w.pending.Reset()
 	if w.finish != nil {
 		w.finish(w.pending)
+	}
+	if w.sliced != nil {
+		return w.sliced[w.group].write(w.files[w.group], w.side, w.pending, w.coding)
 	}
 	return w.files[w.group].Write(w.side, w.pending, w.coding)
 }

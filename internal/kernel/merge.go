@@ -95,8 +95,8 @@ func (r *run) upTo(limit []byte, excluded bool, stride int) int {
 }
 
 // merge gives all the runs' rows in order, a window at a time. If the runs are too many
-// to hold a block of each, it first merges some of them into one on disk.
-func (m *merger) merge(waiting [][]lane.Extent, each func(lane.Sorted) error) error {
+// to hold a block of each, it first merges some of them into one on disk. Runs that are in memory come last among ties.
+func (m *merger) merge(waiting [][]lane.Extent, each func(lane.Sorted) error, kept ...*run) error {
 	for {
 		var runs []*run
 		for size := 0; len(waiting) > 0 && (size < m.memory || len(runs) < 2); waiting = waiting[1:] {
@@ -107,7 +107,7 @@ func (m *merger) merge(waiting [][]lane.Extent, each func(lane.Sorted) error) er
 			runs, size = append(runs, r), size+m.keyed.Size()
 		}
 		if len(waiting) == 0 {
-			return m.sweep(runs, each)
+			return m.sweep(append(runs, kept...), each)
 		}
 		merged, err := m.spill(func(each func(lane.Sorted) error) error { return m.sweep(runs, each) })
 		if err != nil {

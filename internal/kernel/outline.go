@@ -132,11 +132,17 @@ func sumOf(path string) ([]byte, error) {
 // open reads pieces and outlines. An outline may be followed by its verdict.
 func (c *contest) open(paths []string) (entries []*entry, err error) {
 	for _, path := range paths {
-		file, err := lane.Open(path)
+		files, err := openAll([]string{path})
 		if err != nil {
-			return nil, errorf(Input, "%v", err)
+			return nil, err
 		}
-		files := []*lane.File{file}
+		if isSliced(files[0]) { // that is a run of its own
+			entries, files = append(entries, &entry{rows: blocksOf(files[:1], 0)}), files[1:]
+		}
+		if len(files) != 1 {
+			return nil, errorf(Input, "read %s: %v", path, lane.ErrCorrupt)
+		}
+		file := files[0]
 		n := &entry{rows: blocksOf(files, 0)}
 		switch last := len(entries) - 1; {
 		case len(file.Label) == 0:

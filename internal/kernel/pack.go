@@ -19,6 +19,8 @@ const reduced = -1
 type packLabel struct {
 	Side  int
 	Pairs []int
+	// Inner says that the base has only the slices' rows within innerRange.
+	Inner bool `json:",omitempty"`
 }
 
 func widthsOf(types []*duck.Type) (widths []int) {
@@ -38,7 +40,7 @@ func (e *engine) pack(t *Task) (Result, error) {
 		return Result{}, err
 	}
 	query, block := partLanes(part, t.Stage.Columns, "true"), lane.NewBlock(duck.Kinds(types...))
-	if len(t.Inputs) > 1 || len(t.Slices) > 0 {
+	if len(t.Inputs) > 1 || t.hasSlices() {
 		if result, err := e.packAgainst(t, query, types); err != nil || result.Outputs != nil {
 			return result, err
 		}
@@ -56,7 +58,7 @@ func (e *engine) pack(t *Task) (Result, error) {
 
 // packAgainst writes the query's rows as patches. It writes nothing if no base makes them smaller.
 func (e *engine) packAgainst(t *Task, query string, types []*duck.Type) (Result, error) {
-	m, err := e.newBaseMaker(t)
+	m, err := e.newBaseMaker(t, t.SlicesIn != "")
 	if err != nil {
 		return Result{}, err
 	}
@@ -100,7 +102,7 @@ func (m *baseMaker) bestDiff(sample *lane.Sample) (best *lane.Diff, label []byte
 	try := func(side int, d *lane.Diff) {
 		if size, rest := sample.Try(d); size < least {
 			best, least, unpaired = d, size, rest
-			label, _ = json.Marshal(packLabel{side, d.Pairs}) // numbers cannot fail
+			label, _ = json.Marshal(packLabel{side, d.Pairs, m.inner}) // numbers cannot fail
 		}
 	}
 	isSmall := func() bool { return 10*least < sample.Size }
@@ -118,7 +120,7 @@ func (m *baseMaker) bestDiff(sample *lane.Sample) (best *lane.Diff, label []byte
 	}
 	// Reducing costs time at both ends. It pays for columns that no side has, such as a mean. With slices it gives
 	// nearly all of the part's rows and their order, so it is tried unless the only side has done that.
-	sliced, told := len(m.task.Slices) > 0, len(stage.Sides) == 1 && isSmall()
+	sliced, told := m.task.hasSlices(), len(stage.Sides) == 1 && isSmall()
 	lacks := func(whole piece.ID) bool { _, given := m.task.Wholes[whole]; return !given }
 	if slices.ContainsFunc(stage.Wholes, lacks) || stage.Program != nil || len(piece.PythonIn(stage.Reduce)) > 0 || 5*unpaired < least && (!sliced || told) {
 		return best, label, nil
@@ -160,7 +162,7 @@ func (e *engine) unpack(t *Task) (Result, error) {
 		if json.Unmarshal(files[0].Label, &label) != nil || label.Side < reduced || label.Side >= len(t.Stage.Sides) || len(label.Pairs) != len(types) {
 			return Result{}, errorf(Input, "unpack %s: it is not a packed part of this stage", t.Inputs[0])
 		}
-		m, err := e.newBaseMaker(t)
+		m, err := e.newBaseMaker(t, label.Inner)
 		if err != nil {
 			return Result{}, err
 		}

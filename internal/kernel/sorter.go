@@ -65,19 +65,19 @@ func (s *sorter) endRun() error {
 	return nil
 }
 
-// drain merges the runs that are in memory.
-func (s *sorter) drain(each func(lane.Sorted) error) error {
+// drain merges some runs on disk with those that are in memory.
+func (s *sorter) drain(spilled [][]lane.Extent, each func(lane.Sorted) error) error {
 	defer s.arena.Release()
 	runs := make([]*run, len(s.runs))
 	for i, b := range s.runs {
 		runs[i] = &run{kept: b}
 	}
 	s.runs, s.size = nil, 0
-	return s.sweep(runs, each)
+	return s.merge(spilled, each, runs...)
 }
 
 func (s *sorter) spillRuns() error {
-	run, err := s.spill(s.drain)
+	run, err := s.spill(func(each func(lane.Sorted) error) error { return s.drain(nil, each) })
 	s.spilled = append(s.spilled, run)
 	return err
 }
@@ -89,13 +89,8 @@ func (s *sorter) finish(each func(lane.Sorted) error) error {
 	}
 	if err := s.endRun(); err != nil {
 		return err
-	} else if s.spilled == nil {
-		return s.drain(each)
 	}
-	if err := s.spillRuns(); err != nil {
-		return err
-	}
-	return s.merge(s.spilled, each)
+	return s.drain(s.spilled, each)
 }
 
 // A sortedWriter takes rows in key order, and writes them in small blocks. A combine reads

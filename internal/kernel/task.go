@@ -81,6 +81,10 @@ type Task struct {
 	Rows int64
 	// Slices, for Pack and Unpack, has for each side the paths of slices' parts.
 	Slices [][]string
+	// SlicesIn, for Pack, is in their place the path of a piece that IsBase, and was combined from just those parts.
+	SlicesIn string
+	// SlicesFrom, for Combine, is the least label of an excerpt whose rows come from slices. If it is set, those stay apart (sliced_piece.go).
+	SlicesFrom []byte
 	// Runs says, by side, which of those hold a table's rows. Without it none does.
 	Runs [][]piece.StoredRun
 	// Keys has Combine pass over all rows with other keys. Pack and Unpack pass over those in the Slices.
@@ -132,6 +136,10 @@ type Output struct {
 	Sum piece.Fingerprint
 	// Checksum is the XXH3 of its bytes, taken before they reached the disk.
 	Checksum uint64
+	// Tight is set for a piece that is coded to stay at its site. It estimates the size that another Combine would give it for a link.
+	Tight int64
+	// IsBase says that a piece can stand for its slices in a Pack.
+	IsBase bool
 }
 
 // Run waits for a slot and does the task. Cancelling kills its child.
@@ -154,6 +162,8 @@ func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error
 	}
 	return rep.Result, nil
 }
+
+func (t *Task) hasSlices() bool { return len(t.Slices) > 0 || t.SlicesIn != "" }
 
 func (t *Task) runsProgram() bool { return t.Stage != nil && t.Stage.Program != nil }
 

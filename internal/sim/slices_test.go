@@ -247,7 +247,7 @@ func TestSlices(t *testing.T) {
 	unreached := []string{
 		"a slice was read", "a second side read a slice", "a site had only slices", "a slice's unit was replaced", "a plan changed under way",
 		"a new driver took up a feed with slices", "a stage went on from other copies of its slices", "a stage went on without a slice",
-		"a site could not look up a slice", "a site lacked a slice's part",
+		"a site could not look up a slice", "a site lacked a slice's part", "a piece was coded again for a link", "a piece stood for its slices",
 		"has no slice", "has another recipe", "which is not pinned", "the filter may drop", "twice", "no site reads part",
 	}
 	for n := range *seeds / 4 {

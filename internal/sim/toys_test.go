@@ -104,6 +104,11 @@ func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes flo
 	if label.Kind == lead.Pruned {
 		salt = mix(salt, uint64(label.Run))
 	}
+	sliced := r.Excerpt != nil && r.Excerpt.Slices > 0
+	stays := sliced && len(rows) > 1
+	if stays {
+		salt = mix(salt, 1) // it is coded in another way than the piece that crosses a link
+	}
 	file := w.write(rows, rowBytes, salt)
 	if label.Kind == lead.Pruned {
 		w.audit.judged[file.Hash] = judged{run: label.Run}
@@ -114,7 +119,12 @@ func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes flo
 	if r.Recipe != nil {
 		r.process.memo[*r.Recipe] = file.File
 	}
-	product := lead.Product{Label: label, File: file.File, Rows: int64(len(rows)) * s.scale}
+	product := lead.Product{Label: label, File: file.File, Rows: int64(len(rows)) * s.scale, IsBase: sliced && len(rows)%4 > 0}
+	if stays {
+		product.Tight = file.Size
+	} else if r.Op == lead.Combine && r.Excerpt == nil && len(r.Inputs) == 1 {
+		r.reach("a piece was coded again for a link")
+	}
 	if r.Op == lead.Map || r.Op == lead.Reduce {
 		product.Sum = fingerprint(rows)
 	}
@@ -163,7 +173,9 @@ func (w *trial) repack(r *run) lead.Fault {
 	if r.Op == lead.Unpack {
 		file = w.files[r.Product.Recipe[0].Hash]
 	} else {
-		product.Recipe, product.Slices = r.RecipeOf(0), r.Sliced.Set()
+		if product.Recipe, product.Slices = r.RecipeOf(0), r.Sliced.Set(); r.Sliced != nil && r.Sliced.InPiece {
+			r.reach("a piece stood for its slices")
+		}
 		part := w.files[r.Inputs[0].File.Hash]
 		file = w.write(part.rows, w.packedShare(r)*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
 	}

@@ -78,7 +78,7 @@ func (p planner) planCombine(band int, mapped []*Product, files []piece.File) {
 	// Bands are cut to hold about as much of this share each. One of very many groups is of other sites' keys.
 	bytes := st.all.written / int64(len(st.made))
 	n := p.want(st.combineKey(band), nil, func(t *Task) {
-		t.Excerpt, t.Bounds = &Excerpt{Keys: st.keysOf(lo, hi), Bytes: bytes}, st.layout.Bounds[lo:hi-1]
+		t.Excerpt, t.Bounds = &Excerpt{Keys: st.keysOf(lo, hi), Bytes: bytes, Slices: st.ownBatches}, st.layout.Bounds[lo:hi-1]
 		for g := lo; g < hi; g++ {
 			t.Outputs = append(t.Outputs, p.output(Piece, g, piece.Share(st.share)))
 		}

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,10 +24,17 @@ import (
 //
 // A judge may read any files of the group, even two with one cover. It counts nothing, and only needs what they say to be true.
 
-// pieces lists all of a group's that can be merged or sent.
+// pieces lists all of a group's that can be merged or sent. Those that are coded for a link come first.
 func (p planner) pieces(group int) []*Product {
-	return append(slices.Clip(p.held(Piece, group)), p.held(Pruned, group)...)
+	all := append(slices.Clip(p.held(Piece, group)), p.held(Pruned, group)...)
+	if slices.ContainsFunc(all, (*Product).stays) {
+		return slices.SortedStableFunc(slices.Values(all), func(a, b *Product) int { return cmp.Compare(a.Tight, b.Tight) })
+	}
+	return all
 }
+
+// stays reports whether a piece is coded too loosely to cross a link as it is.
+func (p *Product) stays() bool { return p.Tight > 0 }
 
 // An asking is what the site holds of one group while pieces are sent by outlines.
 type asking struct {

@@ -25,6 +25,8 @@ type Sliced struct {
 	Parts PartSet
 	Runs  [][]piece.StoredRun // by side
 	Keys  piece.Range         // the group's
+	// InPiece says that a Pack's last input is the site's own piece, in place of those parts.
+	InPiece bool `cbor:",omitempty"`
 }
 
 // Set is what the packed part is to name as its Slices.
@@ -102,10 +104,12 @@ func (p slicePart) isAt(sites []piece.Site) bool {
 	return !slices.ContainsFunc(sites, func(site piece.Site) bool { return !slices.Contains(p.Sites, site) })
 }
 
-// Apart divides a task's inputs, or their paths, into the parts of slices by side, and those before them.
+// Apart divides a task's inputs, or their paths, into the parts of slices by side, and those before them. A piece that stands for the parts is the only side.
 func Apart[T any](s *Sliced, inputs []T) (before []T, bySide [][]T) {
 	if s == nil {
 		return inputs, nil
+	} else if at := len(inputs) - 1; s.InPiece && at >= 0 {
+		return inputs[:at], [][]T{inputs[at:]}
 	}
 	bySide = make([][]T, len(s.Runs))
 	for side, runs := range slices.Backward(s.Runs) {
@@ -158,13 +162,7 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 			recipe = append(recipe, pieces[at].File)
 		}
 	}
-	sliced, parts := p.stage.against(steps.Group, func(_ int, q slicePart) bool {
-		// The rows of one that went into a base would count twice.
-		return q.isAt(steps.PartTo) && p.catalog.files[q.Hash] != nil && !label.Cover.Contains(piece.Share(q.reader))
-	})
-	if !p.hasWholes(p.stage.wholesFor(sliced)) {
-		sliced, parts = nil, nil
-	}
+	sliced, parts := p.slicesToPackAgainst(steps, label.Cover, pieces)
 	for _, packed := range p.held(Packed, steps.Group) {
 		_, unshared := p.stage.against(steps.Group, func(i int, q slicePart) bool { return packed.Slices.has(i) && !q.isAt(steps.PartTo) })
 		if packed.Label == label && packed.Recipe[0] == part.File && len(unshared) == 0 {
@@ -178,6 +176,25 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 		})
 	}
 	return nil
+}
+
+// slicesToPackAgainst picks the parts that the receivers hold too, and gives the files that the task must read for them.
+func (p planner) slicesToPackAgainst(steps order.Steps, bases piece.Cover, pieces []*Product) (*Sliced, []piece.File) {
+	justOwn := true
+	sliced, parts := p.stage.against(steps.Group, func(_ int, q slicePart) bool {
+		// The rows of one that went into a base would count twice.
+		picked := q.isAt(steps.PartTo) && p.catalog.files[q.Hash] != nil && !bases.Contains(piece.Share(q.reader))
+		justOwn = justOwn && picked == (q.reader == p.stage.share)
+		return picked
+	})
+	if sliced == nil || !p.hasWholes(p.stage.wholesFor(sliced)) {
+		return nil, nil
+	}
+	own := slices.IndexFunc(pieces, func(q *Product) bool { return justOwn && q.IsBase && q.Label.Cover == piece.Share(p.stage.share) })
+	if own >= 0 {
+		sliced.InPiece, parts = true, []piece.File{pieces[own].File}
+	}
+	return sliced, parts
 }
 
 func (p planner) planUnpack(group int, parts []*Product) {

@@ -23,9 +23,11 @@ func keptPart(id byte, from, before string, sites ...piece.Site) piece.Part {
 }
 
 // newTwinScene gives a/0 the listed parts. Part 10 is outside the group, and b lacks part 20.
-func newTwinScene(held ...byte) twinScene {
+func newTwinScene(held ...byte) twinScene { return newSceneReadBy("b", held...) }
+
+func newSceneReadBy(reader piece.Site, held ...byte) twinScene {
 	f := new(*feed)
-	f.Sites, f.Slices = []piece.Site{"b", "c"}, []order.SliceRead{{Attempt: "noon", Readers: []byte{0, 0, 0}}, {Attempt: "dusk", Readers: []byte{1}}}
+	f.Sites, f.Slices = []piece.Site{reader, "c"}, []order.SliceRead{{Attempt: "noon", Readers: []byte{0, 0, 0}}, {Attempt: "dusk", Readers: []byte{1}}}
 	s := twinScene{newScene(), lead.Resolve{Attempt: "job", Feed: f, Parts: [][]piece.Part{
 		{keptPart(10, "", "m", "a", "b"), keptPart(11, "m", "t", "a", "b"), keptPart(12, "t", "", "a", "b")},
 		{keptPart(20, "", "", "a", "c")},
@@ -140,5 +142,55 @@ func TestARelayedPartIsPackedForItsTwinAndPassedOnUnread(t *testing.T) {
 	relay.has(lead.Packed, 0, 11, lead.PartSet{0b011})
 	if relay.order(order.Steps{PassTo: "b"}); !slices.Equal(sent(relay), []piece.Site{"b"}) || relay.against(lead.Unpack) != "no task" {
 		t.Errorf("the relay has the tasks %+v", relay.tasks)
+	}
+}
+
+// newHomeScene is a twinScene in which site a reads the first slice, and has made its own piece.
+func newHomeScene(tight int64, isBase bool, held ...byte) (twinScene, piece.File) {
+	s := newSceneReadBy("a", held...)
+	s.Resolved(s.resolve, [][]piece.Split{nil}, nil)
+	news := s.made(false, 0, lead.Label{Attempt: s.job, Kind: lead.Piece, Of: s.layout.ID, Group: 1, Cover: 1, Run: 2})
+	news.Products[0].Tight, news.Products[0].IsBase, news.Slots = tight, isBase, 0
+	s.Heard("a/0", news)
+	return s, news.Products[0].File
+}
+
+func TestAPieceStandsOnlyForJustTheSlicesThatTheTwinWillRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		isBase bool
+		held   []byte
+		to     piece.Site
+		want   string
+	}{
+		"all its own":     {true, []byte{11, 12, 20}, "b", "[0] [011], recipe of 1"},
+		"it is no base":   {false, []byte{11, 12, 20}, "b", "[11 12] [011], recipe of 1"},
+		"one is lost":     {true, []byte{12, 20}, "b", "[12] [010], recipe of 1"},
+		"another's parts": {true, []byte{11, 12, 20}, "c", "[20] [100], recipe of 1"},
+	} {
+		s, _ := newHomeScene(0, c.isBase, c.held...)
+		s.has(lead.Part, 0, 11, nil)
+		if s.order(order.Steps{PartTo: []piece.Site{c.to}, Pack: true}); s.against(lead.Pack) != c.want {
+			t.Errorf("%s: packed against %s, want %s", name, s.against(lead.Pack), c.want)
+		}
+	}
+}
+
+func TestAPieceThatWasCodedToStayIsCodedAgainBeforeItIsSent(t *testing.T) {
+	s, loose := newHomeScene(1, true, 11, 12)
+	reading := func(op lead.Op) (files []piece.File) {
+		for _, task := range s.tasks {
+			if task.Op == op && task.Excerpt == nil {
+				files = append(files, task.Inputs[0].File)
+			}
+		}
+		return files
+	}
+	said := s.order(order.Steps{Sends: []order.Send{{Cover: 1, To: "b"}}})
+	if reading(lead.Send) != nil || !slices.Equal(reading(lead.Combine), []piece.File{loose}) {
+		t.Fatalf("the lead said:\n%s", said)
+	}
+	s.has(lead.Piece, 1, 2, nil)
+	if said := s.decide(); len(reading(lead.Send)) != 1 || reading(lead.Send)[0] == loose {
+		t.Errorf("once it was coded again, the lead said:\n%s", said)
 	}
 }

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -174,7 +175,7 @@ func (r reporter) holding(group int) order.Holding {
 	st := r.stage
 	h := order.Holding{Layout: st.layout.ID, Group: group, Plain: st.plain[group]}
 	for _, q := range r.pieces(group) {
-		h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
+		h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: cmp.Or(q.Tight, q.File.Size)})
 	}
 	for _, q := range r.held(Part, group) {
 		key := holdKey{r.attempt.owner, q.File.Hash}

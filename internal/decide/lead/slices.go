@@ -35,6 +35,8 @@ type reading struct {
 	sliced   [][]slicePart
 	own      [][]slicePart // by side, those that this site reads
 	ownBytes int64         // of those, once they are in batches
+	// ownBatches counts those batches, which are the share's last.
+	ownBatches int
 	// located says that the catalog has all of them that the site holds. Only the last stage needs that.
 	located bool
 	// reader is the feed's stage with sides that map those.
@@ -95,6 +97,7 @@ func (st *Stage) ownSplits() (splits []piece.Split) {
 }
 
 func (st *Stage) batchSlices() {
+	before := len(st.batches)
 	for side, parts := range st.own {
 		var rows int64
 		for _, part := range parts {
@@ -111,6 +114,7 @@ func (st *Stage) batchSlices() {
 			st.stored, st.ownBytes = st.stored+part.Size, st.ownBytes+part.Size
 		}
 	}
+	st.ownBatches = len(st.batches) - before
 }
 
 // mapper is the stage by which a batch is mapped.

@@ -44,9 +44,9 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 	for _, send := range steps.Sends {
 		if tiles, _ := gather(send.Cover); send.Ask && asking.possible {
 			asking.planSending(send)
-		} else if len(tiles) == 1 {
+		} else if len(tiles) == 1 && !tiles[0].stays() {
 			p.planSend(tiles[0], send.To, steps.Seq)
-		} else if len(tiles) > 1 {
+		} else if len(tiles) > 0 {
 			p.planMerge(steps.Group, send.Cover, tiles)
 		}
 	}

@@ -42,9 +42,11 @@ type Product struct {
 	Sum   piece.Fingerprint `cbor:",omitempty"` // Mapped, Part
 	// Summary is the kernel's, for a Part that was reduced at this site.
 	Summary string `cbor:",omitempty"`
-	// Tight and Sample describe a Mapped file as the kernel does.
+	// Tight and Sample describe a Mapped file as the kernel does. A Piece has Tight only if it must be coded again to cross a link.
 	Tight  int64        `cbor:",omitempty"`
 	Sample []piece.Mark `cbor:",omitempty"`
+	// IsBase says that the site's own Piece can stand in a Pack for the slices that it was combined from.
+	IsBase bool `cbor:",omitempty"`
 	// Recipe, for a Packed file, is the part that it gives and then the pieces that this takes.
 	// For a Verdict it is the outline that it answers, and for a Delivery the outline and the verdict.
 	Recipe []piece.File `cbor:",omitempty"`
@@ -146,6 +148,8 @@ type Task struct {
 type Excerpt struct {
 	Keys  piece.Range
 	Bytes int64 // a guess
+	// Slices says how many of the inputs, the last ones, were mapped from slices.
+	Slices int `cbor:",omitempty"`
 }
 
 // Bytes is the size of what the task reads of its inputs.

@@ -97,6 +97,8 @@ func decode(data []byte, rows int, coding Coding, wanted []bool, b *Block) error
 type Writer struct {
 	Path string
 	Rows int64
+	// Size is the bytes of its blocks.
+	Size int64
 	// Sums has the checksum of each block, for OpenWritten.
 	Sums []uint64
 
@@ -126,7 +128,7 @@ func (w *Writer) write(tag int, b *Block, coding Coding, keys []byte) error {
 	if *room = body; b.Size() > maxBytes || len(body) > maxBytes {
 		return ErrTooWide
 	}
-	w.Rows += int64(b.Rows)
+	w.Rows, w.Size = w.Rows+int64(b.Rows), w.Size+int64(len(body))
 	w.Sums = append(w.Sums, Extent{Tag: tag, Rows: b.Rows, coding: coding}.checksum(body))
 	w.pending = appendCount(appendCount(appendCount(append(w.pending, byte(coding)), tag), b.Rows), len(body))
 	if len(w.pending)+len(body) < flushBytes {
@@ -134,6 +136,14 @@ func (w *Writer) write(tag int, b *Block, coding Coding, keys []byte) error {
 		return nil
 	}
 	return w.flush(body)
+}
+
+// Join ends the file, and begins another after it, as OpenJoined reads them. A first file without rows is left out.
+func (w *Writer) Join(label []byte) {
+	if w.pending = append(w.pending, 0); w.Rows == 0 {
+		w.pending = w.pending[:0]
+	}
+	w.pending = appendSized(append(w.pending, magic...), label)
 }
 
 // Close ends the file. It does not sync it.

@@ -31,3 +31,25 @@ func (k Key) AppendFirst(to *Block, key []byte) bool {
 	to.Rows++
 	return true
 }
+
+// FirstTerm gives the bytes of a key that its first term takes, or nil if the key is cut short of them.
+func (k Key) FirstTerm(key []byte) []byte {
+	if len(k) == 0 || len(key) == 0 {
+		return nil
+	}
+	t, size := k[0], 1
+	switch flip := -bit(t.Descending); {
+	case key[0] != sortsFirst+bit(t.NullsFirst): // NULL
+	case t.Form == Text, t.Form == Blob:
+		for size < len(key) && key[size] != flip {
+			size += 1 + int(bit(t.Form == Blob && key[size] == blobEscape^flip))
+		}
+		size++
+	default:
+		size += t.Size
+	}
+	if size > len(key) {
+		return nil
+	}
+	return key[:size]
+}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -28,6 +29,8 @@ type Sorter struct {
 	// BreakTies orders the rows of one key by some other lanes, which makes them cheaper to code
 	// tightly. Otherwise they keep their order.
 	BreakTies bool
+	// Totally has it break them by all lanes, so that the order depends on the rows alone.
+	Totally bool
 
 	items, spare      []item
 	words, spareWords []uint64
@@ -125,12 +128,20 @@ func (s *Sorter) byKey(items []item, offset int) {
 				s.byKey(run, offset+8)
 				return
 			}
-			s.byTies(run, s.ties, maxTieLanes)
+			s.breakTies(run)
 			for i := range run[1:] {
 				run[1+i].tied = true
 			}
 		})
 		return
+	}
+}
+
+func (s *Sorter) breakTies(items []item) {
+	if s.Totally {
+		s.byTies(items, s.ties, len(s.ties))
+	} else {
+		s.byTies(items, s.ties, maxTieLanes)
 	}
 }
 
@@ -151,6 +162,19 @@ func (s *Sorter) byTies(items []item, lanes []*Lane, most int) {
 			return
 		}
 	}
+	if s.Totally {
+		slices.SortFunc(items, s.compareStrings)
+	}
+}
+
+// compareStrings orders rows that agree in their numbers, and in the first eight bytes of their strings.
+func (s *Sorter) compareStrings(a, b item) (order int) {
+	for i := 0; i < len(s.ties) && order == 0; i++ {
+		if l := s.ties[i]; l.Kind == Bytes {
+			order = bytes.Compare(l.At(int(a.row)), l.At(int(b.row)))
+		}
+	}
+	return order
 }
 
 // eachRun calls each for the runs of two or more equal words.

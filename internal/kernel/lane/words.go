@@ -90,7 +90,7 @@ func (s *Sorter) refine(order []int32, tied []bool, equal bool) {
 		items[i] = item{row: row}
 	}
 	if resize(&s.spare, len(order)); equal {
-		s.byTies(items, s.ties, maxTieLanes)
+		s.breakTies(items)
 	} else {
 		s.byKey(items, s.shared(items, 0))
 	}

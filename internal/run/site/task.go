@@ -163,8 +163,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		task.Inputs, task.Hidden, task.Masks, task.Stored = paths(read), t.Hidden, t.Masks, t.Stored
 	}
 	if t.Sliced != nil {
-		task.Inputs, task.Slices = lead.Apart(t.Sliced, task.Inputs)
-		task.Keys, task.Runs = t.Sliced.Keys, t.Sliced.Runs
+		giveSlices(t.Sliced, &task)
 	}
 	if err != nil {
 		return err
@@ -214,6 +213,14 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	return w.keep(t, result)
 }
 
+// giveSlices takes what stands for slices from the end of a task's inputs.
+func giveSlices(s *lead.Sliced, task *kernel.Task) {
+	task.Inputs, task.Slices = lead.Apart(s, task.Inputs)
+	if task.Keys, task.Runs = s.Keys, s.Runs; s.InPiece && len(task.Inputs) > 0 {
+		task.SlicesIn, task.Slices = task.Slices[0][0], nil
+	}
+}
+
 // check says whether a file is damaged now, and if not, whether the task got other bytes than it has. It takes the ranges
 // that were read of the first few files. The rest are checked whole, as all are if the task failed.
 func (w *Worker) check(t *lead.Task, loans []store.Loan, ranges [][]piece.ByteRange, excerpts []store.Excerpts, reads *readsum.Log) (garbled, damaged error) {
@@ -256,6 +263,9 @@ func (w *Worker) fetchExcerpts(ctx context.Context, t *lead.Task, task *kernel.T
 	if err != nil {
 		return nil, err
 	}
+	if t.Excerpt.Slices > 0 {
+		task.SlicesFrom = store.ExcerptLabel(len(files) - t.Excerpt.Slices)
+	}
 	task.Keys, t.Excerpt = t.Excerpt.Keys, &lead.Excerpt{Keys: t.Excerpt.Keys} // a profile has the bytes that came, not the lead's guess
 	for _, x := range excerpts {
 		task.Inputs, t.Excerpt.Bytes = append(task.Inputs, x.Path), t.Excerpt.Bytes+x.Size
@@ -279,6 +289,9 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		}
 		w.tally.add(&t, Cost{Output: file.Size})
 		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Summary: result.Summary, Tight: result.Tight, Sample: result.Sample, Recipe: t.RecipeOf(i)}
+		if t.Op == lead.Combine {
+			products[i].Tight, products[i].IsBase = out.Tight, out.IsBase
+		}
 	}
 	switch p := &products[0]; t.Op {
 	case lead.Map:

@@ -64,7 +64,10 @@ type placedFile struct {
 	Place uint32
 }
 
-func (f placedFile) label() []byte { return binary.BigEndian.AppendUint32(nil, f.Place) }
+func (f placedFile) label() []byte { return ExcerptLabel(int(f.Place)) }
+
+// ExcerptLabel is the label of the excerpt from one of the files that FetchExcerpts was given. Labels sort as those places do.
+func ExcerptLabel(place int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(place)) }
 
 // Excerpts are what one holder gave, as a file outside the store.
 type Excerpts struct {
