@@ -50,11 +50,10 @@ func (m *baseMaker) close() {
 }
 
 // hold gathers what a function gives into one block. If that is too much, it gives the first rows, and whole is false.
-func (m *baseMaker) hold(kinds []lane.Kind, give func(add func(*lane.Block) error) error) (_ *lane.Block, whole bool, _ error) {
+func (m *baseMaker) hold(kinds []lane.Kind, give rowGiver) (_ *lane.Block, whole bool, _ error) {
 	s := lane.NewSpool(kinds, filepath.Join(m.task.Dir, fmt.Sprint(len(m.spools), ".spool")), runBytes(m.memory)/2)
 	m.spools = append(m.spools, s)
 	err := give(func(b *lane.Block) error {
-		defer b.Reset()
 		if s.Size+b.Size() > maxBaseBytes {
 			return errEnough
 		}
@@ -100,6 +99,19 @@ func (m *baseMaker) side(i int) (*lane.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	folder, folded := f.keyedFolder(), f.newKeyedBlock()
+	m.sorted[i], _, err = m.hold(folded.Kinds(), func(add func(*lane.Block) error) error {
+		return m.sortSide(i, f, func(rows lane.Sorted) error {
+			folded.Reset()
+			folder.Take(folded, rows, len(rows.Order))
+			f.levelFloats(folded)
+			return add(folded)
+		})
+	})
+	return m.sorted[i], err
+}
+
+func (m *baseMaker) sortSide(i int, f form, each func(lane.Sorted) error) error {
 	sorted := m.newSorter(m.task, f)
 	defer sorted.close()
 	if m.inner { // Combine has seen that there is such a range, and that it does not matter where the sort spills
@@ -108,23 +120,10 @@ func (m *baseMaker) side(i int) (*lane.Block, error) {
 	} else {
 		sorted.runBytes, sorted.memory, sorted.keys = baseRunBytes, baseMergeBytes, m.task.Keys
 	}
-	sorted.order.BreakTies, sorted.order.Totally = f.folds == nil, f.folds == nil
 	if err := errors.Join(m.addPieces(i, sorted), m.addSlices(i, sorted)); err != nil {
-		return nil, err
+		return err
 	}
-	folder, folded := f.keyedFolder(), f.newKeyedBlock()
-	m.sorted[i], _, err = m.hold(folded.Kinds(), func(add func(*lane.Block) error) error {
-		keys := newWholeKeys(f, func(rows lane.Sorted) error {
-			folder.Take(folded, rows, len(rows.Order))
-			f.levelFloats(folded)
-			return add(folded)
-		})
-		if err := sorted.finish(keys.add); err != nil {
-			return err
-		}
-		return keys.flush()
-	})
-	return m.sorted[i], err
+	return sorted.byWholeKeys(sorted.finish, each)
 }
 
 func (m *baseMaker) addPieces(i int, to *sorter) error {
@@ -236,8 +235,7 @@ func (m *baseMaker) query(sql string, wholes []piece.ID, columns []piece.Column,
 		}
 		runs[i] = &run{block: rows}
 	}
-	block := lane.NewBlock(duck.Kinds(types...))
-	rows, _, err := m.hold(block.Kinds(), func(add func(*lane.Block) error) error {
+	rows, _, err := m.hold(duck.Kinds(types...), func(add func(*lane.Block) error) error {
 		for counts := nextChunk(runs); counts != nil; counts = nextChunk(runs) {
 			s := &scope{engine: m.engine}
 			if err := s.defineWholes(wholes, m.task.Wholes); err != nil {
@@ -249,7 +247,7 @@ func (m *baseMaker) query(sql string, wholes []piece.ID, columns []piece.Column,
 				}
 				r.row += counts[i]
 			}
-			if err := s.stream(shaped(columns, sql), types, block, func() error { return add(block) }); err != nil {
+			if err := s.rows(shaped(columns, sql), types)(add); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"slices"
 
 	"braid/internal/base/piece"
@@ -79,4 +80,34 @@ func closeAll(files []*lane.Writer) (result Result, err error) {
 		result.Outputs = append(result.Outputs, Output{Path: file.Path, Rows: file.Rows, Checksum: file.Checksum()})
 	}
 	return result, nil
+}
+
+// A rowGiver calls add with each block of some rows, which add may neither change nor keep. It gives them all again if it is called again.
+type rowGiver func(add func(*lane.Block) error) error
+
+// eachBlock reads until next gives nil.
+func eachBlock(next func() (*lane.Block, error), add func(*lane.Block) error) error {
+	for {
+		b, err := next()
+		if err != nil || b == nil {
+			return err
+		} else if err := add(b); err != nil {
+			return err
+		}
+	}
+}
+
+// writeBlocks gathers rows into full blocks of a file.
+func writeBlocks(file *lane.Writer, kinds []lane.Kind, coding lane.Coding, give rowGiver) error {
+	pending := lane.NewBlock(kinds)
+	err := give(func(b *lane.Block) error {
+		if pending.Rows == 0 && isFull(b) {
+			return file.Write(0, b, coding)
+		} else if pending.Append(b, 0, b.Rows); !isFull(pending) {
+			return nil
+		}
+		defer pending.Reset()
+		return file.Write(0, pending, coding)
+	})
+	return cmp.Or(err, file.Write(0, pending, coding), file.Close())
 }

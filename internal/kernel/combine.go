@@ -10,28 +10,36 @@ import (
 	"braid/internal/kernel/lane"
 )
 
-func (e *engine) combine(t *Task) (Result, error) {
+// A combiner runs a Combine.
+type combiner struct {
+	*engine
+	task *Task
+}
+
+func (c combiner) combine() (Result, error) {
+	t := c.task
 	inputs, err := openAll(t.Inputs)
 	if err != nil {
 		return Result{}, err
 	}
 	slices.SortStableFunc(inputs, func(a, b *lane.File) int { return bytes.Compare(a.Label, b.Label) })
 	if t.SlicesFrom != nil {
-		return e.combineApart(t, inputs)
+		return c.combineApart(inputs)
 	}
 	files := newFiles(t, nil)
-	if err := e.combineSides(t, inputs, files, nil); err != nil {
+	if err := c.combineSides(inputs, files, nil); err != nil {
 		return Result{}, err
 	}
 	return closeAll(files)
 }
 
 // combineSides adds the inputs' rows to each group's file. If they come from slices, it is given a slicedRun for each.
-func (e *engine) combineSides(t *Task, inputs []*lane.File, files []*lane.Writer, sliced []slicedRun) error {
+func (c combiner) combineSides(inputs []*lane.File, files []*lane.Writer, sliced []slicedRun) error {
+	t := c.task
 	for side := range t.Stage.Sides {
 		if runs := runsOf(inputs, side); len(runs) > 0 {
 			out := &pieceWriter{side: side, files: files, coding: t.linkCoding(), bounds: t.Bounds, sliced: sliced}
-			if err := e.combineSide(t, runs, out); err != nil {
+			if err := c.combineSide(runs, out); err != nil {
 				return err
 			}
 		}
@@ -39,19 +47,23 @@ func (e *engine) combineSides(t *Task, inputs []*lane.File, files []*lane.Writer
 	return nil
 }
 
-func (e *engine) combineSide(t *Task, runs [][]lane.Extent, out *pieceWriter) error {
+func (c combiner) combineSide(runs [][]lane.Extent, out *pieceWriter) error {
+	t := c.task
 	side := out.side
-	f, err := e.formOf(&t.Stage.Sides[side])
+	f, err := c.formOf(&t.Stage.Sides[side])
 	if err != nil {
 		return err
 	}
 	out.pending, out.folder = f.newBlock(), lane.Folder{Folds: f.folds}
-	sorted := e.newSorter(t, f)
+	sorted := c.newSorter(t, f)
 	defer sorted.close()
 	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
-	if f.merges {
-		err = sorted.merge(runs, out.add)
-	} else if err = e.combineBySQL(t, &t.Stage.Sides[side], f, slices.Concat(runs...), sorted.add); err == nil {
+	merge := func(each func(lane.Sorted) error) error { return sorted.merge(runs, each) }
+	if f.merges && out.sliced != nil {
+		err = sorted.byWholeKeys(merge, out.add)
+	} else if f.merges {
+		err = merge(out.add)
+	} else if err = c.combineBySQL(&t.Stage.Sides[side], f, slices.Concat(runs...), sorted.add); err == nil {
 		err = sorted.finish(out.add)
 	}
 	if err != nil {
@@ -61,8 +73,9 @@ func (e *engine) combineSide(t *Task, runs [][]lane.Extent, out *pieceWriter) er
 }
 
 // combineBySQL is for the sides that cannot be merged. It gives keyed rows, in any order.
-func (e *engine) combineBySQL(t *Task, side *piece.Side, f form, blocks []lane.Extent, each func(*lane.Block) error) error {
-	within, err := e.withinSQL(side, t.Keys)
+func (c combiner) combineBySQL(side *piece.Side, f form, blocks []lane.Extent, each func(*lane.Block) error) error {
+	t := c.task
+	within, err := c.withinSQL(side, t.Keys)
 	if err != nil {
 		return err
 	}
@@ -71,7 +84,7 @@ func (e *engine) combineBySQL(t *Task, side *piece.Side, f form, blocks []lane.E
 		s.define(name, "FROM all_"+name+" WHERE "+within)
 		return err
 	}
-	s, rows := &scope{engine: e}, "FROM input"
+	s, rows := &scope{engine: c.engine}, "FROM input"
 	if err := defineInput(s, "input"); err != nil {
 		return err
 	}

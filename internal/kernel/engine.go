@@ -90,13 +90,13 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 		result.Read = e.reads.end()
 		return result, err
 	case t.Op == Combine:
-		return e.combine(t)
+		return combiner{e, t}.combine()
 	case t.Op == Reduce:
-		return e.reduce(t)
+		return reducer{e, t}.reduce()
 	case t.Op == Pack && len(t.Inputs) > 0:
-		return e.pack(t)
+		return packer{e, t}.pack()
 	case t.Op == Unpack && len(t.Inputs) > 0:
-		return e.unpack(t)
+		return packer{e, t}.unpack()
 	case t.Op >= Outline && t.Op <= Rebuild && len(t.Inputs) > 0:
 		return e.contest(t)
 	}

@@ -136,10 +136,10 @@ func (c *contest) open(paths []string) (entries []*entry, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if isSliced(files[0]) { // that is a run of its own
-			entries, files = append(entries, &entry{rows: blocksOf(files[:1], 0)}), files[1:]
-		}
-		if len(files) != 1 {
+		if isSliced(files[0]) { // it is a piece of two runs
+			entries = append(entries, &entry{rows: blocksOf(files[:1], 0)}, &entry{rows: blocksOf(files[1:], 0)})
+			continue
+		} else if len(files) > 1 {
 			return nil, errorf(Input, "read %s: %v", path, lane.ErrCorrupt)
 		}
 		file := files[0]

@@ -1,8 +1,12 @@
 package kernel
 
 import (
+	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +17,7 @@ import (
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
+	"braid/internal/kernel/parquet"
 )
 
 // partOptions asks for version 1, which every reader takes. Under version 2 DuckDB writes the differences
@@ -68,8 +73,58 @@ func exactly(columns []piece.Column, write func(stored []piece.Column) error) er
 	return err
 }
 
-// publish writes a part for users. Its bytes depend on the rows alone.
-func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) (checksum uint64, err error) {
+// publish writes a task's part for users. Its bytes depend on the rows alone.
+func (e *engine) publish(t *Task, types []*duck.Type, rows rowGiver) (checksum uint64, err error) {
+	kinds := duck.Kinds(types...)
+	if columns := flatColumns(t.Stage.Columns); columns != nil {
+		if checksum, err = writeFlat(t.part(), columns, kinds, rows); !errors.Is(err, parquet.ErrTooLarge) {
+			return checksum, err
+		}
+	}
+	// DuckDB runs one statement at a time, so the rows wait in a file.
+	file := lane.NewWriter(t.output(0), nil)
+	defer os.Remove(file.Path)
+	if err := writeBlocks(file, kinds, lane.Quick, rows); err != nil {
+		return 0, err
+	}
+	blocks, err := readBack(file)
+	if err != nil {
+		return 0, err
+	}
+	return writeByDuckDB(e, newSource(types, blocks), t.Stage.Columns, t.part())
+}
+
+// flatColumns gives nil unless package parquet can write them all. DuckDB renames a column whose name is taken.
+func flatColumns(columns []piece.Column) (flat []parquet.Column) {
+	taken := map[string]bool{"": true}
+	for _, c := range columns {
+		column, ok := parquet.ColumnOf(c.Name, c.Type)
+		if !ok || taken[sqltext.Fold(c.Name)] {
+			return nil
+		}
+		flat, taken[sqltext.Fold(c.Name)] = append(flat, column), true
+	}
+	return flat
+}
+
+func writeFlat(path string, columns []parquet.Column, kinds []lane.Kind, rows rowGiver) (checksum uint64, err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	sum := xxh3.New()
+	buffered := bufio.NewWriterSize(io.MultiWriter(sum, file), 64<<10)
+	w, err := parquet.NewWriter(buffered, columns, kinds)
+	if err == nil {
+		err = rows(w.Write)
+	}
+	if err == nil {
+		err = cmp.Or(w.Close(), buffered.Flush())
+	}
+	return sum.Sum64(), cmp.Or(err, file.Close())
+}
+
+func writeByDuckDB(e *engine, rows *duck.Source, columns []piece.Column, to string) (checksum uint64, err error) {
 	options, seen := partOptions, watchNaNs(rows.Types)
 	write := func(stored []piece.Column) error {
 		chunks := &chunker{see: seen.add, next: rows.Open(nil), from: new(lane.Block), chunk: lane.NewBlock(duck.Kinds(rows.Types...))}

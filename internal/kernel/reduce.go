@@ -3,55 +3,79 @@ package kernel
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 )
 
-func (e *engine) reduce(t *Task) (Result, error) {
+// A reducer runs a Reduce.
+type reducer struct {
+	*engine
+	task *Task
+}
+
+func (r reducer) reduce() (Result, error) {
+	t := r.task
 	if t.Unshuffled {
-		defer e.reads.end()
+		defer r.reads.end()
 	}
-	s, err := e.reduceScope(t)
+	types, err := typesOf(r.db, t.Stage.Columns)
 	if err != nil {
 		return Result{}, err
 	}
-	columns := t.Stage.Columns
-	types, err := typesOf(e.db, columns)
+	rows, beginsWithSlices, err := r.reducedRows(types)
 	if err != nil {
 		return Result{}, err
 	}
-	label, _ := json.Marshal(columns) // strings and booleans cannot fail
-	part := &partWriter{file: lane.NewWriter(t.output(0), label), coding: t.linkCoding()}
+	out, counts := Output{Path: t.part(), IsBase: beginsWithSlices}, counted(t.Stage.Columns, types)
+	summed := func(add func(*lane.Block) error) error {
+		out.Rows, out.Sum = 0, 0
+		return rows(func(b *lane.Block) error {
+			out.Rows, out.Sum = out.Rows+int64(b.Rows), out.Sum+piece.Fingerprint(b.Sum(counts))
+			return add(b)
+		})
+	}
+	var summary string
 	if t.Publish {
-		part.coding, part.room = lane.Quick, runBytes(e.memory)
-	} else if t.Stage.Filter != nil { // the file is only read back
-		part.coding = lane.Quick
+		out.Checksum, err = r.publish(t, types, summed)
+	} else {
+		out.Path = t.output(0)
+		out.Checksum, summary, err = r.keepForLaterStages(types, summed)
 	}
-	block, counts := lane.NewBlock(duck.Kinds(types...)), counted(columns, types)
-	out := Output{Path: part.file.Path}
-	err = s.fill(shaped(columns, t.Stage.Reduce), types, block, func() error {
-		out.Rows, out.Sum = out.Rows+int64(block.Rows), out.Sum+piece.Fingerprint(block.Sum(counts))
-		return part.take(block)
-	})
-	if err == nil {
-		err = part.file.Close()
-		out.Checksum = part.file.Checksum()
+	return Result{Outputs: []Output{out}, Summary: summary}, err
+}
+
+func (r reducer) reducedRows(types []*duck.Type) (_ rowGiver, beginsWithSlices bool, _ error) {
+	t := r.task
+	if p, err := passageOf(r.engine, t.Stage); err != nil {
+		return nil, false, err
+	} else if p != nil && !t.Unshuffled {
+		return r.passedRows(p)
 	}
-	if err == nil && t.Stage.Filter != nil {
-		out.Checksum, err = replaceWithFilter(part.file, t.Stage.Filter)
+	s, err := r.reduceScope(t)
+	if err != nil {
+		return nil, false, err
 	}
-	if err == nil && t.Publish {
-		out.Path = t.part()
-		out.Checksum, err = e.publishRows(part, types, t)
+	return s.rows(shaped(t.Stage.Columns, t.Stage.Reduce), types), false, nil
+}
+
+// keepForLaterStages writes a part in braid's own format.
+func (r reducer) keepForLaterStages(types []*duck.Type, rows rowGiver) (checksum uint64, summary string, err error) {
+	t := r.task
+	label, _ := json.Marshal(t.Stage.Columns) // strings and booleans cannot fail
+	file, coding := lane.NewWriter(t.output(0), label), t.linkCoding()
+	if t.Stage.Filter != nil { // the file is only read back
+		coding = lane.Quick
 	}
-	result := Result{Outputs: []Output{out}}
+	err = writeBlocks(file, duck.Kinds(types...), coding, rows)
+	if checksum = file.Checksum(); err == nil && t.Stage.Filter != nil {
+		checksum, err = replaceWithFilter(file, t.Stage.Filter)
+	}
 	if err == nil && t.Stage.Summary != "" {
-		result.Summary, err = (&scope{engine: e}).summarize(t.Stage, part.file)
+		summary, err = (&scope{engine: r.engine}).summarize(t.Stage, file)
 	}
-	return result, err
+	return checksum, summary, err
 }
 
 // summarize runs a stage's Summary on a part that it has just written.
@@ -68,49 +92,6 @@ func (s *scope) summarize(stage *piece.Stage, part *lane.Writer) (string, error)
 		return "", err
 	}
 	return rows[0][0], nil
-}
-
-// A partWriter takes a reduce's rows. Those that will be published stay in memory, as far as it has room.
-type partWriter struct {
-	held   []*lane.Block
-	room   int
-	file   *lane.Writer // has the rest
-	coding lane.Coding
-}
-
-// take leaves the block empty.
-func (w *partWriter) take(b *lane.Block) error {
-	if w.room -= b.Size(); w.room < 0 {
-		defer b.Reset()
-		return w.file.Write(0, b, w.coding)
-	}
-	w.held = append(w.held, new(*b))
-	*b = *lane.NewBlock(b.Kinds())
-	return nil
-}
-
-func (e *engine) publishRows(part *partWriter, types []*duck.Type, t *Task) (checksum uint64, err error) {
-	defer os.Remove(part.file.Path)
-	blocks, err := readBack(part.file)
-	if err != nil {
-		return 0, err
-	}
-	source := newSource(types, blocks)
-	openFile := source.Open
-	for _, b := range part.held {
-		source.Rows += int64(b.Rows)
-	}
-	source.Open = func(wanted []bool) func() (*lane.Block, error) {
-		held, rest := part.held, openFile(wanted)
-		return func() (b *lane.Block, err error) {
-			if len(held) == 0 {
-				return rest()
-			}
-			b, held = held[0], held[1:]
-			return b, nil
-		}
-	}
-	return e.publish(source, t.Stage.Columns, t.part())
 }
 
 func (e *engine) reduceScope(t *Task) (*scope, error) {

@@ -85,6 +85,17 @@ func (s *scope) fill(query string, types []*duck.Type, block *lane.Block, flush 
 	return flush()
 }
 
+// rows gives those of a query.
+func (s *scope) rows(query string, types []*duck.Type) rowGiver {
+	return func(add func(*lane.Block) error) error {
+		block := lane.NewBlock(duck.Kinds(types...))
+		return s.stream(query, types, block, func() error {
+			defer block.Reset()
+			return add(block)
+		})
+	}
+}
+
 func newSource(types []*duck.Type, blocks []lane.Extent) *duck.Source {
 	kinds := duck.Kinds(types...)
 	source := &duck.Source{Types: types}

@@ -6,6 +6,7 @@ package kernel
 
 import (
 	"bytes"
+	"encoding/json"
 	"math"
 	"slices"
 	"sort"
@@ -25,12 +26,13 @@ const (
 func isSliced(file *lane.File) bool { return string(file.Label) == slicedLabel }
 
 // combineApart takes inputs that are in the order of their labels.
-func (e *engine) combineApart(t *Task, inputs []*lane.File) (Result, error) {
+func (c combiner) combineApart(inputs []*lane.File) (Result, error) {
+	t := c.task
 	from := sort.Search(len(inputs), func(i int) bool { return bytes.Compare(inputs[i].Label, t.SlicesFrom) >= 0 })
 	forms := make([]form, len(t.Stage.Sides))
 	for i := range forms {
 		var err error
-		if forms[i], err = e.formOf(&t.Stage.Sides[i]); err != nil {
+		if forms[i], err = c.formOf(&t.Stage.Sides[i]); err != nil {
 			return Result{}, err
 		}
 	}
@@ -45,13 +47,13 @@ func (e *engine) combineApart(t *Task, inputs []*lane.File) (Result, error) {
 		}
 		runs[g] = newSlicedRun(forms, keys)
 	}
-	if err := e.combineSides(t, inputs[from:], files, runs); err != nil {
+	if err := c.combineSides(inputs[from:], files, runs); err != nil {
 		return Result{}, err
 	}
-	for _, file := range files {
-		file.Join(nil)
+	for g, file := range files {
+		file.Join(runs[g].label())
 	}
-	if err := e.combineSides(t, inputs[:from], files, nil); err != nil {
+	if err := c.combineSides(inputs[:from], files, nil); err != nil {
 		return Result{}, err
 	}
 	result, err := closeAll(files)
@@ -68,8 +70,9 @@ func (e *engine) combineApart(t *Task, inputs []*lane.File) (Result, error) {
 type slicedRun struct {
 	sides []slicedSide
 	// unlike says that the second site could make another base of the same slices.
-	unlike      bool
-	rows, outer int
+	unlike bool
+	// Of its rows, below and above lie outside the inner range.
+	rows, below, above int
 	// quick is the bytes of the blocks that are coded quickly, and tight about what they would take otherwise.
 	quick, tight int64
 }
@@ -91,7 +94,30 @@ func newSlicedRun(forms []form, keys piece.Range) (r slicedRun) {
 }
 
 // isBase also requires that the base would lack few of the rows.
-func (r *slicedRun) isBase() bool { return !r.unlike && r.outer <= max(r.rows/16, 64) }
+func (r *slicedRun) isBase() bool { return !r.unlike && r.below+r.above <= max(r.rows/16, 64) }
+
+// A stretch is some rows that follow each other.
+type stretch struct{ From, Rows int }
+
+// label is that of the file which follows the run, and has the piece's other rows.
+func (r *slicedRun) label() []byte {
+	if r.rows == 0 || !r.isBase() {
+		return nil
+	}
+	text, _ := json.Marshal(stretch{r.below, max(r.rows-r.below-r.above, 0)}) // numbers cannot fail
+	return text
+}
+
+// innerStretch says where the inner range lies in a piece's sliced run, if that has one side and no folds. It gives nil if there is no such run.
+func innerStretch(path string) (s *stretch, err error) {
+	files, err := openAll([]string{path})
+	if err != nil || len(files) != 2 || len(files[1].Label) == 0 {
+		return nil, err
+	} else if json.Unmarshal(files[1].Label, &s) != nil {
+		return nil, errorf(Input, "read %s: %v", path, lane.ErrCorrupt)
+	}
+	return s, nil
+}
 
 // see is shown all of the rows, in order.
 func (r *slicedRun) see(side int, rows lane.Sorted) {
@@ -102,8 +128,8 @@ func (r *slicedRun) see(side int, rows lane.Sorted) {
 	place := func(key piece.Key) int {
 		return sort.Search(n, func(i int) bool { return bytes.Compare(rows.Key(i), key) >= 0 })
 	}
-	if r.rows, r.outer = r.rows+n, r.outer+place(s.inner.From); len(s.inner.Before) > 0 {
-		r.outer += n - place(s.inner.Before)
+	if r.rows, r.below = r.rows+n, r.below+place(s.inner.From); len(s.inner.Before) > 0 {
+		r.above += n - place(s.inner.Before)
 	}
 	if s.folds != nil {
 		return
@@ -179,8 +205,14 @@ type wholeKeys struct {
 	each  func(lane.Sorted) error
 }
 
-func newWholeKeys(f form, each func(lane.Sorted) error) *wholeKeys {
-	return &wholeKeys{f.newKeyedBlock(), lane.Sorter{BreakTies: f.folds == nil, Totally: f.folds == nil}, each}
+// byWholeKeys runs a merge so that its order depends on the rows alone, as long as no key has too many.
+func (m *merger) byWholeKeys(merge func(each func(lane.Sorted) error) error, each func(lane.Sorted) error) error {
+	m.order.BreakTies, m.order.Totally = m.folds == nil, m.folds == nil
+	w := &wholeKeys{m.newKeyedBlock(), lane.Sorter{BreakTies: m.order.BreakTies, Totally: m.order.Totally}, each}
+	if err := merge(w.add); err != nil {
+		return err
+	}
+	return w.flush()
 }
 
 func (w *wholeKeys) add(rows lane.Sorted) error {

@@ -83,6 +83,8 @@ type Task struct {
 	Slices [][]string
 	// SlicesIn, for Pack, is in their place the path of a piece that IsBase, and was combined from just those parts.
 	SlicesIn string
+	// BeginsWithSlices says that the Reduce which wrote Pack's part found it IsBase.
+	BeginsWithSlices bool
 	// SlicesFrom, for Combine, is the least label of an excerpt whose rows come from slices. If it is set, those stay apart (sliced_piece.go).
 	SlicesFrom []byte
 	// Runs says, by side, which of those hold a table's rows. Without it none does.
@@ -138,7 +140,7 @@ type Output struct {
 	Checksum uint64
 	// Tight is set for a piece that is coded to stay at its site. It estimates the size that another Combine would give it for a link.
 	Tight int64
-	// IsBase says that a piece can stand for its slices in a Pack.
+	// IsBase says that a piece can stand for its slices in a Pack, or that a part begins with those very rows.
 	IsBase bool
 }
 
@@ -164,6 +166,12 @@ func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error
 }
 
 func (t *Task) hasSlices() bool { return len(t.Slices) > 0 || t.SlicesIn != "" }
+
+func (t *Task) withoutSlices() *Task {
+	without := *t
+	without.Slices, without.SlicesIn = nil, ""
+	return &without
+}
 
 func (t *Task) runsProgram() bool { return t.Stage != nil && t.Stage.Program != nil }
 

@@ -93,7 +93,7 @@ func (w *warmGroup) secondCopy(home, twin *rig, own, part Result, bases ...strin
 	task := Task{Op: Pack, Stage: w.stage, Inputs: append(paths(part), bases...), Keys: w.keys, Slices: w.copies, Runs: w.runs}
 	pack := task
 	if own.Outputs[0].IsBase {
-		pack.Slices, pack.Runs, pack.SlicesIn = nil, nil, own.Outputs[0].Path
+		pack.Slices, pack.Runs, pack.SlicesIn, pack.BeginsWithSlices = nil, nil, own.Outputs[0].Path, part.Outputs[0].IsBase
 	}
 	packed = home.run(pack)
 	task.Op, task.Inputs = Unpack, append(paths(packed), bases...)
@@ -104,7 +104,7 @@ func (w *warmGroup) secondCopy(home, twin *rig, own, part Result, bases ...strin
 }
 
 var (
-	labels = shape{table: "shipment((i - pick(i, 1, total() // 8)) // 8 * 8 % total()) AS k, 'hamburg-' || zipf(i, 2, 40) AS depot, " + sometime +
+	labels = shape{table: "shipment((i + pick(i, 1, total() // 8)) // 8 * 8) AS k, 'hamburg-' || zipf(i, 2, 40) AS depot, " + sometime +
 		", ['in', 'out', 'delivered'][pick(i, 4, 3) + 1] AS status, unhex(md5(i::VARCHAR)) AS label", mapSQL: "*", key: "k"}
 	staging = slicedJob{"staging", "FROM side0", 8, []shape{labels}}
 )

@@ -132,6 +132,18 @@ type Side struct {
 	Columns []Column // of Map
 }
 
+// OrderBy is the clause that sorts the side's rows by its key, after a space. It is empty if there is no key.
+func (s Side) OrderBy() string {
+	var order []string
+	for _, term := range s.Key {
+		order = append(order, term.Expr+map[bool]string{true: " DESC"}[term.Descending]+map[bool]string{true: " NULLS FIRST"}[term.NullsFirst])
+	}
+	if len(order) == 0 {
+		return ""
+	}
+	return " ORDER BY " + strings.Join(order, ", ")
+}
+
 // A Fold is what a Combine of the form SELECT ... GROUP BY does with one column. Every aggregate passes over NULLs.
 type Fold string
 

@@ -45,7 +45,8 @@ type Product struct {
 	// Tight and Sample describe a Mapped file as the kernel does. A Piece has Tight only if it must be coded again to cross a link.
 	Tight  int64        `cbor:",omitempty"`
 	Sample []piece.Mark `cbor:",omitempty"`
-	// IsBase says that the site's own Piece can stand in a Pack for the slices that it was combined from.
+	// IsBase says that the site's own Piece can stand in a Pack for the slices that it was combined from,
+	// or that a Part begins with those very rows.
 	IsBase bool `cbor:",omitempty"`
 	// Recipe, for a Packed file, is the part that it gives and then the pieces that this takes.
 	// For a Verdict it is the outline that it answers, and for a Delivery the outline and the verdict.

@@ -105,15 +105,7 @@ func SideBytes(stage *piece.Stage, side int) int64 {
 
 // combining is a Reduce that only combines. It sorts by the key, so that parts are small and each row group has a narrow range.
 func combining(side piece.Side) string {
-	rows := combined(side, "SELECT * FROM side0")
-	var order []string
-	for _, term := range side.Key {
-		order = append(order, term.Expr+map[bool]string{true: " DESC"}[term.Descending]+map[bool]string{true: " NULLS FIRST"}[term.NullsFirst])
-	}
-	if len(order) == 0 {
-		return rows
-	}
-	return rows + " ORDER BY " + strings.Join(order, ", ")
+	return combined(side, "SELECT * FROM side0") + side.OrderBy()
 }
 
 // combined applies a side's Combine, if it has one, to a query's rows. The query may itself read a view called input.

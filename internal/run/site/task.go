@@ -163,7 +163,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		task.Inputs, task.Hidden, task.Masks, task.Stored = paths(read), t.Hidden, t.Masks, t.Stored
 	}
 	if t.Sliced != nil {
-		giveSlices(t.Sliced, &task)
+		giveSlices(&t, &task)
 	}
 	if err != nil {
 		return err
@@ -214,10 +214,11 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 }
 
 // giveSlices takes what stands for slices from the end of a task's inputs.
-func giveSlices(s *lead.Sliced, task *kernel.Task) {
+func giveSlices(t *lead.Task, task *kernel.Task) {
+	s := t.Sliced
 	task.Inputs, task.Slices = lead.Apart(s, task.Inputs)
 	if task.Keys, task.Runs = s.Keys, s.Runs; s.InPiece && len(task.Inputs) > 0 {
-		task.SlicesIn, task.Slices = task.Slices[0][0], nil
+		task.SlicesIn, task.Slices, task.BeginsWithSlices = task.Slices[0][0], nil, t.Product != nil && t.Product.IsBase
 	}
 }
 
@@ -288,10 +289,8 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 			return err
 		}
 		w.tally.add(&t, Cost{Output: file.Size})
-		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Summary: result.Summary, Tight: result.Tight, Sample: result.Sample, Recipe: t.RecipeOf(i)}
-		if t.Op == lead.Combine {
-			products[i].Tight, products[i].IsBase = out.Tight, out.IsBase
-		}
+		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Summary: result.Summary, Sample: result.Sample, Recipe: t.RecipeOf(i)}
+		products[i].Tight, products[i].IsBase = cmp.Or(result.Tight, out.Tight), out.IsBase
 	}
 	switch p := &products[0]; t.Op {
 	case lead.Map:
