@@ -223,6 +223,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Statements in a folder](nights-with-state.md): a job is bound in its turn; the order within and between nights; dbt without temporary tables
 - [Windows with few partitions](windows-by-range.md): cut the order into ranges, and correct their edges and totals afterwards
 - [Deletion vectors](deletion-vectors.md): rows by their places, vectors inside a statement's own parts, a MERGE in one stage, and compaction at both homes
+- [Moving SQL tables](moving-tables.md): a state table follows the copy of its key by day, so that a MERGE sends none of it
 - [Tables as logs of segments](segments.md): one commit for each statement, masks in place of a file for each partition, pruning before the pin, and what compaction costs
 - [Egress](egress.md): what a job's count has, why the cap is in bytes, and what the cheapest routes save
 - [Residency for what is stored and served](residency-at-rest.md): one record of rules, found through lineage; every place that can hold a value; the search for marked values

@@ -49,6 +49,21 @@ type Write struct {
 	Segments []SegmentID `cbor:"6,keyasint,omitempty"`
 	// DeletesBy has the columns that a DELETE's condition reads, if all are partition columns.
 	DeletesBy []string `cbor:"7,keyasint,omitempty"`
+	// Family is set for a compaction that writes at the homes of that family of copies.
+	Family *piece.ID `cbor:"8,keyasint,omitempty"`
+}
+
+// Family is that of the job's Write, or nil.
+func (s Spec) Family() *piece.ID {
+	if s.Writes == nil {
+		return nil
+	}
+	return s.Writes.Family
+}
+
+// ReplacesAll reports whether the statement leaves none of its table's earlier rows, whatever they are.
+func (s Spec) ReplacesAll() bool {
+	return s.Creates != nil && s.Creates.Replace || s.Does(OverwriteNamed) && len(s.Writes.Named) == 0
 }
 
 // A parsedWrite is what a job's SQL says of its effect on a table.

@@ -5,6 +5,7 @@ package ledger
 import (
 	"context"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 )
@@ -33,13 +34,17 @@ func (s Slices) DeclaredKeys(ctx context.Context) (map[string]CopyKeys, error) {
 }
 
 // SourcesOfKey gives, for each of some columns of a job's output or a SQL table, the one column of a loaded or attached table
-// that it is computed from. That is zero for a column with several sources or none.
+// that it is computed from. Of several sources it takes the one with the same name. It is zero if there is no such one.
 func (s Slices) SourcesOfKey(ctx context.Context, output tabledb.Table, columns []string) ([]tabledb.SourceColumn, error) {
 	return view(ctx, s.l, func(t *txn) ([]tabledb.SourceColumn, error) {
 		lineage, err := newTracer(t).output(tabledb.Pin{Reading: output.Reading}.Outputs()[0])
 		sources := make([]tabledb.SourceColumn, len(columns))
 		for i, column := range columns {
-			if from := lineage.OfColumn(column); len(from) == 1 && from[0].Column != "" {
+			from := lineage.OfColumn(column)
+			if len(from) > 1 { // a MERGE's column also depends on its clauses' conditions
+				from = tabledb.Except(from, func(c tabledb.SourceColumn) bool { return !sqltext.SameName(c.Column, column) })
+			}
+			if len(from) == 1 && from[0].Column != "" {
 				sources[i] = from[0]
 			}
 		}

@@ -100,6 +100,19 @@ func settled(h piece.Homes, r int) int {
 	return slices.IndexFunc(h.Sites, func(sites []piece.Site) bool { return len(sites) > 0 })
 }
 
+// IsAstray reports whether a part has keys whose homes are not the sites that hold it. Keys without homes may lie anywhere.
+func IsAstray(h piece.Homes, part piece.Part) bool {
+	for r := h.Bounds.Group(part.Range.From); r < len(h.Sites); r++ {
+		if before := part.Range.Before; len(before) > 0 && bytes.Compare(before, h.Bounds.Range(r).From) <= 0 {
+			break
+		}
+		if slices.ContainsFunc(h.Sites[r], func(site piece.Site) bool { return !slices.Contains(part.Sites, site) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // draw hashes some values to a number above 0, and at most 1.
 func draw(values ...any) float64 {
 	id := piece.Name(values...)

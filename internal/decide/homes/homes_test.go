@@ -266,6 +266,27 @@ func TestASurveyFindsEachGroupsReaderAndTwin(t *testing.T) {
 	}
 }
 
+func TestAGroupsReaderIsTheSiteThatMakesTheMostOfItsParts(t *testing.T) {
+	wide, narrow := partsAt("ab")[0], partsAt("cd")[0]
+	wide.Size *= 10
+	made := func(_, site int) int64 { return []int64{1e3, 0, 1e6, 0}[site] }
+	if got := Survey([]Read{{wide, 0}, {narrow, 2}}, nil, network(1, 4).Names, made); got[0].Reader != 2 || got[0].Twin != 3 {
+		t.Error(got)
+	}
+}
+
+func TestAPartIsAstrayOnlyIfSomeOfItsKeysHaveOtherHomes(t *testing.T) {
+	h := piece.Homes{Bounds: piece.Bounds{{2}, {4}, {6}}, Sites: [][]piece.Site{nil, {"a", "b"}, {"b", "c"}, nil}}
+	for _, c := range []struct {
+		from, before piece.Key
+		astray       bool
+	}{{nil, piece.Key{4}, false}, {piece.Key{3}, piece.Key{5}, true}, {piece.Key{4}, nil, true}, {piece.Key{6}, nil, false}} {
+		if IsAstray(h, piece.Part{Range: piece.Range{From: c.from, Before: c.before}, Sites: []piece.Site{"b", "a"}}) != c.astray {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
 func TestASmallSlicesCopiesDoNotCrowdOneSlowLink(t *testing.T) {
 	for seed := range uint64(5) {
 		net, s := network(seed, 7), slice(1, 2.5e6, 7)

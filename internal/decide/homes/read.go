@@ -164,7 +164,15 @@ func Survey(reads []Read, bounds piece.Bounds, names []piece.Site, held func(gro
 	}
 	apportion(reads, bounds, held, func(r Read, g int, size int64) { bySite[g][r.Reader] += size })
 	for g, sizes := range bySite {
-		kept[g].Reader, kept[g].Bytes = takeLargest(sizes)
+		// A job may need few of a part's columns or rows. What it makes of them is what would cross a link.
+		made := func(site int) int64 { return min(sizes[site], held(g, site)+1) }
+		for site := range sizes {
+			if made(site) > made(kept[g].Reader) {
+				kept[g].Reader = site
+			}
+		}
+		kept[g].Bytes = sizes[kept[g].Reader]
+		clear(sizes)
 	}
 	apportion(reads, bounds, held, func(r Read, g int, size int64) {
 		for _, name := range r.Part.Sites {

@@ -42,6 +42,7 @@ type Use struct {
 	Clock    string    `cbor:"6,keyasint,omitempty"`
 	Shuffles []Shuffle `cbor:"7,keyasint,omitempty"`
 	Joins    []Join    `cbor:"8,keyasint,omitempty"`
+	Derived  []Derived `cbor:"9,keyasint,omitempty"`
 }
 
 // A Shuffle sums up the sides that had the same key and window. A copy by any one of its Columns would serve them.
@@ -97,6 +98,7 @@ func (u Use) At(now time.Time) Use {
 	}
 	u.Shuffles = slices.DeleteFunc(u.Shuffles, func(s Shuffle) bool { return s.Runs < onceRuns/4 })
 	u.Joins = slices.DeleteFunc(u.Joins, func(j Join) bool { return j.Runs < onceRuns/4 })
+	u.Derived = fadeDerived(u.Derived, left)
 	return u
 }
 
@@ -121,6 +123,7 @@ func (u Use) Plus(more Use) Use {
 	slices.SortStableFunc(u.Shuffles, func(a, b Shuffle) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(b.Runs, a.Runs)) })
 	slices.SortStableFunc(u.Joins, func(a, b Join) int { return cmp.Compare(b.Runs, a.Runs) })
 	u.Shuffles, u.Joins = u.Shuffles[:min(len(u.Shuffles), mostShuffles)], u.Joins[:min(len(u.Joins), mostJoins)]
+	u.Derived = sumDerived(u.Derived, more.Derived)
 	return u
 }
 

@@ -92,6 +92,16 @@ func (s copyCosts) uncopied(j join, input int) float64 {
 	return 1
 }
 
+// isMappedAtHome reports whether all of a join's input lies in a copy by the key, and its map has begun.
+// A filter would spare the links nothing, and the whole stage would be mapped again.
+func (s copyCosts) isMappedAtHome(j join, input int) bool {
+	pairs, kept := s.align(j)
+	if kept[input] || j.in[input].draft != nil || len(pairs) == 0 || j.in[input].copied(keys(pairs, input)[0]) < mostCopied {
+		return false
+	}
+	return rel.All(s.joinSide(j, input, pairs).draft.sides, func(one side) bool { _, seen := s.seen[one.name()]; return seen })
+}
+
 // note records the rules by which copies have shaped a join that is shuffled.
 func (s copyCosts) note(j join, pairs []rel.Pair) {
 	if s.uncopied(j, 0)*s.uncopied(j, 1) < 1 {

@@ -50,7 +50,7 @@ func (s *splitter) filterBySemiJoin(j join, below bool) (filtered join, cost flo
 			pairs = rel.Keep(pairs, func(p rel.Pair) bool { return f.termOf(keys([]rel.Pair{p}, x)[0]) >= 0 })
 			bytes, rows = f.draft.bytes(), f.draft.rows()
 		}
-		if !s.allows(which) || !j.DropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] || !s.mayBroadcast(keys(pairs, y)...) {
+		if !s.allows(which) || !j.DropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] || !s.mayBroadcast(keys(pairs, y)...) || s.copies.isMappedAtHome(j, x) {
 			continue
 		}
 		bytes, rows = bytes*s.copies.uncopied(j, x), rows*s.copies.uncopied(j, x)

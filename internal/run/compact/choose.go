@@ -24,6 +24,8 @@ const (
 	mostVectors = 128
 	// One of at most purgedBytes is written again for any row that has gone, but not before it is purgedAfter old.
 	purgedBytes, purgedAfter = 64 << 20, 7 * 24 * time.Hour
+	// A file may have rows of fewPartitions.
+	fewPartitions = 4
 	// One compaction takes about batchBytes, so that little is lost if it gives way. Its job's record names at most mostSegments.
 	batchBytes, mostSegments = 512 << 20, 4096
 )
@@ -34,6 +36,10 @@ type output struct {
 	age time.Duration
 	// doubted says that it may lack rows. It is merged with no other, which would pass the doubt on to their partitions.
 	doubted bool
+	// whole says that it replaced all of its table, and restricted that some of its values must stay in a region.
+	whole, restricted bool
+	// movedTo is the family of the move that wrote it, if one did.
+	movedTo piece.ID
 }
 
 func (o output) sum() (rows, bytes int64) {
@@ -62,7 +68,7 @@ func (o output) isScattered() bool {
 	for _, s := range o.Segments {
 		places += len(s.Partitions)
 	}
-	return o.bytes() > smallBytes && places > 4*(len(o.Segments)+len(o.partitions()))
+	return o.bytes() > smallBytes && places > fewPartitions*(len(o.Segments)+len(o.partitions()))
 }
 
 func (o output) partitions() map[string]bool {
@@ -79,6 +85,7 @@ func (o output) partitions() map[string]bool {
 type compaction struct {
 	segments []ledger.SegmentID
 	order    []string
+	family   piece.ID // at whose homes it writes them, if it is a move
 }
 
 // choose gives a table's next compaction, which has no segments if it needs none.
@@ -89,31 +96,36 @@ func choose(outputs []output, partitionBy []string) compaction {
 	for i, o := range outputs {
 		switch key := o.Segments[0].DividedBy; {
 		case o.isScattered(): // sorting a part of it would leave each partition in as many batches
-			return compaction{batchOf(o.bytes(), o), partitionBy}
+			return compaction{segments: batchOf(o.bytes(), o), order: partitionBy}
 		case !o.isWasteful():
 		case key == "" || slices.Contains(partitionBy, key):
-			return compaction{batchOf(batchBytes, o), []string{piece.RowColumn}}
+			return compaction{segments: batchOf(batchBytes, o), order: []string{piece.RowColumn}}
 		default:
-			return compaction{batchOf(batchBytes, o.withChanges(outputs[i+1:])...), []string{key}}
+			return compaction{segments: batchOf(batchBytes, o.withChanges(outputs[i+1:])...), order: []string{key}}
 		}
 	}
 	small := mergeable(outputs)
 	if key := commonKey(small); key != "" && len(partitionBy) == 0 {
-		return compaction{batchOf(batchBytes, small...), []string{key}}
+		return compaction{segments: batchOf(batchBytes, small...), order: []string{key}}
 	}
-	return compaction{batchOf(batchBytes, small...), partitionBy}
+	return compaction{segments: batchOf(batchBytes, small...), order: partitionBy}
 }
 
 // withChanges adds the later and smaller outputs that are divided by the same key, and have no other partitions. So a table that is merged into becomes one output again.
 func (o output) withChanges(later []output) []output {
-	all, partitions := []output{o}, o.partitions()
+	all := []output{o}
 	for _, other := range later {
-		isWithin := !slices.ContainsFunc(slices.Collect(maps.Keys(other.partitions())), func(name string) bool { return !partitions[name] })
-		if isWithin && !o.doubted && !other.doubted && other.Segments[0].DividedBy == o.Segments[0].DividedBy && other.bytes() <= o.bytes() {
+		if o.canTake(other) && other.Segments[0].DividedBy == o.Segments[0].DividedBy && other.bytes() <= o.bytes() {
 			all = append(all, other)
 		}
 	}
 	return all
+}
+
+// canTake reports whether another's rows may be written together with its own.
+func (o output) canTake(other output) bool {
+	partitions := o.partitions()
+	return !o.doubted && !other.doubted && !slices.ContainsFunc(slices.Collect(maps.Keys(other.partitions())), func(name string) bool { return !partitions[name] })
 }
 
 // commonKey names the column that divides most bytes of some outputs, if one does.

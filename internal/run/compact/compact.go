@@ -49,8 +49,9 @@ func New(book *ledger.Ledger, site piece.Site, inCharge func() bool) Compactor {
 
 // progress is what a lead remembers of one table.
 type progress struct {
-	// tidyVersion needed no compaction at tidyAt.
+	// tidyVersion needed no compaction at tidyAt, nor a move to tidyFor.
 	tidyVersion int64
+	tidyFor     destination
 	tidyAt      time.Time
 	// One has been due from dueSince on, and the table has had dueVersion from restsSince on.
 	dueVersion           int64
@@ -58,6 +59,7 @@ type progress struct {
 	// job is the last compaction, until it is seen to have ended.
 	job         tabledb.JobID
 	failedLoads int
+	moves       moves
 }
 
 // Run does a lead's duty until the context ends.
@@ -85,40 +87,56 @@ func (c Compactor) round(ctx context.Context, tables map[tabledb.JobID]*progress
 	if err != nil {
 		return err
 	}
+	destinations, err := destinationsOf(ctx, from) // without them, tables are still compacted
 	maps.DeleteFunc(tables, func(id tabledb.JobID, _ *progress) bool { _, isDefined := defined.Tables[id]; return !isDefined })
 	for _, d := range defined.All {
 		if _, hasLog := slices.BinarySearch(logged, d.Job); hasLog {
 			tables[d.Job] = cmp.Or(tables[d.Job], new(progress))
-			err = errors.Join(err, c.tend(ctx, d, tables[d.Job], now))
+			err = errors.Join(err, c.tend(ctx, d, destinations[d.Job], tables[d.Job], now))
 		}
 	}
 	return err
 }
 
 // tend begins a compaction once the table has rested for as long as a replaced output is kept, so that a backfill is compacted once.
-func (c Compactor) tend(ctx context.Context, d ledger.Definition, p *progress, now time.Time) error {
+func (c Compactor) tend(ctx context.Context, d ledger.Definition, to destination, p *progress, now time.Time) error {
 	from := c.book.Local()
-	if busy, err := p.follow(ctx, from); busy || err != nil {
+	if busy, err := p.follow(ctx, from, now); busy || err != nil {
 		return err
 	}
 	table, err := ledger.SegmentsOf(from).Latest(ctx, d.Job)
-	if err != nil || table == nil || table.Version == p.tidyVersion && now.Sub(p.tidyAt) < reviewAfter {
+	if err != nil || table == nil || table.Version == p.tidyVersion && to == p.tidyFor && now.Sub(p.tidyAt) < reviewAfter {
 		return err
 	}
 	outputs, err := outputsOf(ctx, from, table)
 	if err != nil {
 		return err
 	}
+	strays, err := to.strays(ctx, from, outputs)
+	if err != nil {
+		return err
+	} else if len(strays) > 0 && p.moves.areDue(now) {
+		p.job, err = c.begin(ctx, to.move(strays).spec(table, d))
+		return err
+	}
 	next := choose(outputs, d.PartitionBy)
 	if len(next.segments) == 0 {
-		*p = progress{tidyVersion: table.Version, tidyAt: now}
+		*p = progress{tidyVersion: table.Version, tidyFor: to, tidyAt: now, moves: p.moves}
 		return nil
 	}
 	if policy, err := keep.ReadPolicy(ctx, from); err != nil || p.waited(table.Version, now) < policy.Replaced {
 		return err
 	}
-	p.job, err = c.begin(ctx, table.Compaction(d, next.segments, next.order))
+	p.job, err = c.begin(ctx, next.spec(table, d))
 	return err
+}
+
+func (c compaction) spec(table *ledger.TableSnapshot, d ledger.Definition) ledger.Spec {
+	spec := table.Compaction(d, c.segments, c.order)
+	if c.family != (piece.ID{}) {
+		spec.Writes.Family = &c.family
+	}
+	return spec
 }
 
 // waited notes that a version needs a compaction, and gives the time that counts towards the wait for it.
@@ -130,7 +148,7 @@ func (p *progress) waited(version int64, now time.Time) time.Duration {
 }
 
 // follow reports whether the table's last compaction is still open.
-func (p *progress) follow(ctx context.Context, from *ledger.Ledger) (busy bool, _ error) {
+func (p *progress) follow(ctx context.Context, from *ledger.Ledger, now time.Time) (busy bool, _ error) {
 	if p.job == "" {
 		return false, nil
 	}
@@ -138,14 +156,21 @@ func (p *progress) follow(ctx context.Context, from *ledger.Ledger) (busy bool, 
 	if err != nil && !errors.Is(err, core.ErrNotFound) || !j.State.Ended() {
 		return true, err
 	}
-	if *p = (progress{failedLoads: p.failedLoads + 1}); j.State == ledger.Finished {
+	if *p = (progress{failedLoads: p.failedLoads + 1, moves: p.moves}); j.State == ledger.Finished {
 		p.failedLoads = 0
+	}
+	if j.Family() != nil {
+		p.moves = p.moves.after(j.State == ledger.Finished, now)
 	}
 	return false, nil
 }
 
 func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnapshot) (outputs []output, _ error) {
 	kept, err := from.KeptJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := ledger.ResidencyOf(from).Rules(ctx)
 	jobs := map[piece.Owner]*ledger.Job{}
 	for i := range kept {
 		jobs[kept[i].Attempt] = &kept[i]
@@ -155,7 +180,10 @@ func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnap
 	}
 	for _, live := range table.Outputs() {
 		if j := jobs[live.Segments[0].Attempt]; j != nil {
-			outputs = append(outputs, output{live, from.Now().Sub(j.Ended), slices.ContainsFunc(live.Needs(), isDoubted)})
+			outputs = append(outputs, output{
+				LiveOutput: live, age: from.Now().Sub(j.Ended), doubted: slices.ContainsFunc(live.Needs(), isDoubted),
+				whole: j.ReplacesAll(), restricted: ledger.RegionsOf(rules, *j).Whole().Restricts(), movedTo: *cmp.Or(j.Family(), new(piece.ID)),
+			})
 		}
 	}
 	return outputs, err
@@ -172,7 +200,7 @@ func (c Compactor) begin(ctx context.Context, spec ledger.Spec) (tabledb.JobID, 
 	spec.RequestID, spec.Now, spec.Priority = "compact-"+rand.Text(), c.book.Now(), background
 	j, err := c.book.Submit(ctx, spec, c.site, nil, false)
 	if err == nil {
-		slog.Info("compacting a table", "table", spec.Writes.Key.String(), "segments", len(spec.Writes.Segments), "job", j.ID)
+		slog.Info("compacting a table", "table", spec.Writes.Key.String(), "segments", len(spec.Writes.Segments), "job", j.ID, "moves", spec.Family() != nil)
 	}
 	return j.ID, err
 }

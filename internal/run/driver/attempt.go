@@ -191,7 +191,11 @@ func (a *attempt) configure(pin string, tables []tabledb.Table, recall bool) (*j
 			c.Cuts[table.Name] = order.Cut{Name: table.CutName, Sites: sites}
 		}
 	}
-	return c, c.Place(j.Placement)
+	if err := c.Place(j.Placement); err != nil || j.Family() == nil {
+		return c, err
+	}
+	a.family = *j.Family()
+	return c, joinFamily(a.ctx, ledger.SlicesOf(a.term.Ledger.Local()), c, a.family)
 }
 
 func holdersOf(tables []tabledb.Table) map[string][]piece.Site {

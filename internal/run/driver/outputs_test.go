@@ -137,6 +137,43 @@ func TestAStagingTableIsMadeAtTheHomesOfItsInput(t *testing.T) {
 	c.query("", "SELECT parcel, sum(kg), max(t.note || s.note) FROM t JOIN staged s USING (parcel, kg) GROUP BY parcel", "t.parcel staged.parcel")
 }
 
+// The table is filled before there is a copy, by an insert that leaves its rows where they lie.
+func TestAStateTableMovesToTheHomesOfItsKeysCopy(t *testing.T) {
+	t.Parallel()
+	c := &chain{copied: copied{labtest.StartShaped(t, labtest.Sites(3, 1), 5, 10), t}}
+	rows := func(seed int) string {
+		return fmt.Sprintf("SELECT (3 * range + %d)::BIGINT AS parcel, md5(range || '-%d') AS note FROM range(%d, %d)", seed%3, seed, 1000*seed, 1000*seed+20000)
+	}
+	const day = "SELECT parcel, note FROM scans WHERE day = '2027-01-0%d'"
+	merge := func(n int) {
+		c.Do("a", "sql", "MERGE INTO t USING ("+fmt.Sprintf(day, n)+`) news ON t.parcel = news.parcel WHEN MATCHED THEN UPDATE SET note = greatest(t.note, news.note)
+			WHEN NOT MATCHED THEN INSERT VALUES (news.parcel, news.note) WHEN NOT MATCHED BY SOURCE AND t.note < '1' THEN DELETE`)
+		c.model("t", "SELECT parcel, greatest(news.note, old.note) AS note FROM t old FULL JOIN ("+fmt.Sprintf(day, n)+
+			") news USING (parcel) WHERE news.note IS NOT NULL OR old.note >= '1'")
+	}
+	c.loadDay("scans", 1, rows)
+	c.run("", "CREATE TABLE t AS SELECT 0::BIGINT AS parcel, '' AS note WHERE false", "")
+	c.run("", "INSERT INTO t "+fmt.Sprintf(day, 1), "")
+	c.model("t", fmt.Sprintf(day, 1))
+	c.loadDay("scans", 2, rows)
+	merge(2)
+	labtest.Eventually(t, func() error { // A load that came before braid had noted the MERGE would count as one that it has read.
+		if said, _ := c.Braid(c.Context(), "a", "doctor"); !strings.Contains(said, "a copy of scans by parcel would spare") {
+			return fmt.Errorf("the MERGE is not noted:\n%s", said)
+		}
+		return nil
+	})
+
+	c.Do("a", "policy", "--replaced", "6h") // which holds back any other compaction
+	c.loadDay("scans", 3, rows)
+	c.Do("a", "declare", "scans", "--copy-by", "parcel")
+	c.awaitCopy("scans WHERE day = '2027-01-03'", "parcel")
+	c.awaitCopy("t", "parcel")
+	c.sendsLittle(c.query("", "SELECT parcel, t.note AS old, s.note FROM t JOIN ("+fmt.Sprintf(day, 3)+") s USING (parcel)", "t.parcel scans.parcel"))
+	merge(3)
+	c.query("", "SELECT parcel, count(*), max(note) FROM t GROUP BY parcel", "t.parcel")
+}
+
 func TestAStagingJobWithoutACopyReadsItsSlices(t *testing.T) {
 	t.Parallel()
 	s := startSliced(t)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 
 	"braid/internal/base/piece"
@@ -120,6 +121,13 @@ func familyOf(ctx context.Context, book ledger.Slices, id piece.ID, table tabled
 	}
 	family.Homes, err = book.Homes(ctx, id)
 	return family, err
+}
+
+// joinFamily is for a compaction that moves a SQL table. It may give homes to keys that have none, but however large it is, it changes no others.
+func joinFamily(ctx context.Context, book ledger.Slices, c *job.Config, id piece.ID) error {
+	known, err := book.Homes(ctx, id)
+	c.Family, c.Unsliced, c.LongWay = &homes.Family{Homes: known, Rows: math.MaxInt64 >> 8, Copies: true}, true, true
+	return err
 }
 
 // storeHomes may fail, and the family's next slice then chooses its own.

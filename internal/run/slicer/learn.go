@@ -42,6 +42,9 @@ func (s *Slicer) learn(ctx context.Context, policy keep.Policy, f driver.Finishe
 	if f.Job.IsSlice() {
 		return s.settleCharge(ctx, policy, f)
 	}
+	if f.Job.Does(ledger.Compact) {
+		return nil
+	}
 	s.noteUse(ctx, f)
 	sides, err := s.sidesOf(ctx, f.Slices, f.Query, f.Sent, f.Held)
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 func (r *round) lookAtJobs(ctx context.Context) {
 	r.busyJobs = sync.OnceValue(func() []ledger.Job {
 		open, _ := r.Ledger.Local().OpenJobs(ctx) // without them, a wave only begins too soon
-		open = slices.DeleteFunc(open, func(j ledger.Job) bool { return j.State != ledger.Running || j.IsSlice() })
+		open = slices.DeleteFunc(open, func(j ledger.Job) bool { return j.State != ledger.Running || j.IsSlice() || j.Does(ledger.Compact) })
 		if r.spell = r.spell.After(len(open) > 0, r.now); len(open) == 0 && !r.spell.Since.IsZero() {
 			r.pause = min(r.pause, time.Second)
 		}

@@ -72,7 +72,9 @@ func (s *Slicer) scanOf(ctx context.Context, finder *driver.SliceFinder, stage *
 		return one, false
 	case table.IsOutput():
 		sources, _ := ledger.SlicesOf(s.Ledger.Local()).SourcesOfKey(ctx, *table, one.columns) // without them, it has no columns
+		own := one.columns
 		one, suits = scanBehind(sources), true
+		one.Derived = s.derivedOf(ctx, *table, own, one.columns, shuffled)
 	default:
 		scanned, err := finder.Scanned(ctx, from)
 		one.Table, one.Clock = strings.ToLower(table.Name), clockOf(from, ^uint64(0))
@@ -96,6 +98,25 @@ func scanBehind(sources []tabledb.SourceColumn) (one scan) {
 	return one
 }
 
+// derivedOf describes a shuffle of a SQL table that statements change, by some of its own columns and their sources.
+func (s *Slicer) derivedOf(ctx context.Context, table tabledb.Table, own, sources []string, shuffled int64) (derived []waves.Derived) {
+	pin := table.Reading.Log()
+	if pin == nil {
+		return nil
+	}
+	located, err := ledger.SegmentsOf(s.Ledger).LocatePinned(ctx, pin)
+	if err != nil || len(located.Parts) == 0 { // the next night shows it again
+		return nil
+	}
+	since := located.Segments[pin.AllPlaces()[0]].ID.Commit
+	for i, from := range sources {
+		if from != "" {
+			derived = append(derived, waves.Derived{Table: string(pin.Table), Column: own[i], From: from, Since: since, Bytes: float32(shuffled)})
+		}
+	}
+	return derived
+}
+
 func (s scan) plainColumns() []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(s.columns))), func(column string) bool { return column == "" })
 }
@@ -116,6 +137,9 @@ func (s *Slicer) noteUse(ctx context.Context, f driver.Finished) {
 					shuffle.Bytes = 0
 				} else if !f.ReadSlices { // pieces whose keys lie at one site never cross a link
 					shuffle.Bytes = float32(min(size, f.Sent))
+				}
+				if !f.LinksBind || !shuffle.Named && f.Job.Writes == nil {
+					one.Derived = nil
 				}
 				slog.Debug("a job shuffled a table", "job", f.Job.ID, "table", one.Table, "key", shuffle.Columns, "days", shuffle.Days, "bytes", int64(shuffle.Bytes))
 				scans = append(scans, one)

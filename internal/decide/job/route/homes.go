@@ -199,6 +199,16 @@ func (h *Homing) twinPays(st *stage, g *group, known float64) bool {
 	return h.packs(st, g, toTwin) && (1-known)*fastest <= twinPatience*toTwin.rate
 }
 
+// missesTwin reports whether a part should be packed for its twin after all. Its hop was chosen by the plan's guess of its size,
+// which may be far too low. Once the part is on its way at its true size, it is left alone.
+func (h *Homing) missesTwin(st *stage, g *group, chosen hop) bool {
+	if !st.IsOutput() || chosen.Packed || chosen.From != g.kept.Reader || chosen.size >= st.sizes.part(g) {
+		return false
+	}
+	_, _, known := h.of(st, g)
+	return known > 0
+}
+
 // keptShare is the share of a group's pieces that its reader makes from slices.
 func (st *stage) keptShare(g *group) float64 {
 	if g.kept.Bytes == 0 {

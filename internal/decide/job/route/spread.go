@@ -40,7 +40,7 @@ func (r *Router) spread(st *stage, g *group) (hops []hop) {
 	wanted := r.wanted(st, g)
 	enough := func() bool { return wanted&^reached == 0 && (!st.IsOutput() || reached.Len() >= r.view.Copies()) }
 	for _, h := range g.spread {
-		if !enough() && reached.Has(h.From) && !reached.Has(h.To) && r.network().links[h.From][h.To].Rate > 0 {
+		if !enough() && reached.Has(h.From) && !reached.Has(h.To) && r.network().links[h.From][h.To].Rate > 0 && !r.Homing.missesTwin(st, g, h) {
 			hops, reached = append(hops, st.weigh(g, h)), reached|1<<h.To
 		}
 	}
