@@ -38,3 +38,23 @@ func TestFastLinksKeepOnlyTheFiltersThatSpareProcessors(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeOfTimesIsSizedAlikeHoweverItsEndIsWritten(t *testing.T) {
+	table := sketch("payments", 4e6, "paid_at TIMESTAMP 4000000")
+	for _, site := range table.Sites {
+		site.Stats[0].Min, site.Stats[0].Max = "2027-01-01 00:00:00", "2027-01-09 00:00:00"
+	}
+	guess := func(end string) int64 {
+		sql := "FROM payments WHERE paid_at >= DATE '2027-01-02' AND paid_at < " + end
+		return must(plan.Make(t.Context(), pool, plan.Query{SQL: sql, Now: now, Tables: []plan.Table{table}})).Stages[0].Bytes
+	}
+	want := guess("DATE '2027-01-04'")
+	for _, end := range []string{
+		"DATE '2027-01-02' + 2", "'2027-01-06'::DATE - 2", "DATE '2027-01-02' + INTERVAL 48 HOUR", "TIMESTAMP '2027-01-11' - INTERVAL '7 days'",
+		"DATE '2027-01-02' + 3 - INTERVAL '1' DAY",
+	} {
+		if got := guess(end); got != want {
+			t.Errorf("%s: %d bytes, not %d", end, got, want)
+		}
+	}
+}

@@ -181,17 +181,6 @@ func selectivity(cond *Expr) (share Size) {
 	return unforeseen
 }
 
-// number reads a constant as a place on the scale of Shape.Min and Max.
-func number(constant *Expr) (float64, bool) {
-	for constant != nil && constant.Op == CastOp {
-		constant = constant.Args[0]
-	}
-	if constant == nil || constant.Op != Literal {
-		return 0, false
-	}
-	return Measure(constant.Value)
-}
-
 // Measure places a number, a date or a timestamp on one scale.
 func Measure(text string) (float64, bool) {
 	if x, err := strconv.ParseFloat(text, 64); err == nil {
