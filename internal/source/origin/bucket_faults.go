@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"net/http"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -16,8 +15,7 @@ import (
 // connection. It is not if the store has refused the request, or if the fault is that of the local copy.
 func MayPass(err error) bool {
 	if answer, ok := errors.AsType[minio.ErrorResponse](err); ok {
-		return answer.StatusCode >= http.StatusInternalServerError || answer.StatusCode == http.StatusTooManyRequests ||
-			answer.StatusCode == http.StatusRequestTimeout || answer.Code == "RequestTimeout"
+		return mayPass(answer.StatusCode) || answer.Code == "RequestTimeout"
 	}
 	return !errors.Is(err, ErrChanged) && !errors.Is(err, ErrArchived) && !errors.As(err, new(*fs.PathError))
 }

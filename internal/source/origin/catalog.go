@@ -77,7 +77,7 @@ func (c Catalog) open() *catalogClient {
 
 // newClient keeps the token that it is given until that expires, which one without expires_in never does.
 func (c Catalog) newClient() *http.Client {
-	client := &http.Client{Timeout: stallLimit}
+	client := &http.Client{Timeout: stallLimit, Transport: repeating{RoundTripper: http.DefaultTransport}}
 	ctx := context.WithValue(context.Background(), oauth2.HTTPClient, client)
 	if c.Token != "" {
 		client = oauth2.NewClient(ctx, oauth2.StaticTokenSource(&oauth2.Token{AccessToken: c.Token}))

@@ -30,7 +30,7 @@ type gcsClient struct{ objects *storage.ObjectsService }
 
 // openGCS hands the library a finished HTTP client, or it would look for ambient credentials by itself.
 func (s Store) openGCS(transport http.RoundTripper) (storeClient, error) {
-	if s.Ambient || s.KeyFile != "" {
+	if transport = (repeating{transport, true}); s.Ambient || s.KeyFile != "" {
 		transport = &oauth2.Transport{Base: transport, Source: oauth2.ReuseTokenSource(nil, googleTokens{s.KeyFile})}
 	}
 	endpoint := strings.TrimSuffix(cmp.Or(s.Endpoint, "https://storage.googleapis.com"), "/") + "/storage/v1/"
@@ -103,7 +103,7 @@ func (c gcsClient) list(ctx context.Context, bucket string, options minio.ListOb
 		if !options.Recursive {
 			call.Delimiter("/")
 		}
-		page, err := repeated(ctx, call.Fields("kind,nextPageToken,prefixes,items(name,size,generation,timeCreated)").Do)
+		page, err := call.Fields("kind,nextPageToken,prefixes,items(name,size,generation,timeCreated)").Do()
 		if err != nil {
 			return nil, "", fromGCS(err)
 		} else if page.Kind != "storage#objects" {
@@ -124,7 +124,7 @@ func (c gcsClient) get(ctx context.Context, bucket, key, version string) (io.Rea
 	if generation, err := strconv.ParseInt(version, 10, 64); err == nil {
 		call.IfGenerationMatch(generation)
 	}
-	answer, err := repeated(ctx, call.Download)
+	answer, err := call.Download()
 	if err != nil {
 		return nil, minio.ObjectInfo{}, fromGCS(err)
 	}
@@ -155,7 +155,7 @@ func (b *checkedBody) Read(p []byte) (int, error) {
 }
 
 func (c gcsClient) head(ctx context.Context, bucket, key string) (minio.ObjectInfo, error) {
-	found, err := repeated(ctx, c.objects.Get(bucket, key).Context(ctx).Do)
+	found, err := c.objects.Get(bucket, key).Context(ctx).Do()
 	if err != nil {
 		return minio.ObjectInfo{}, fromGCS(err)
 	}
@@ -172,14 +172,12 @@ func (c gcsClient) put(ctx context.Context, bucket, key, output string, body *io
 	object := &storage.Object{Name: key, Crc32c: base64.StdEncoding.EncodeToString(sum.Sum(nil))}
 	// The library buffers one chunk, and sends an object that is smaller than that in one request.
 	chunk := googleapi.ChunkSize(int(min(body.Size()+1, googleapi.DefaultUploadChunkSize)))
-	written, err := repeated(ctx, func(...googleapi.CallOption) (*storage.Object, error) {
-		call := c.objects.Insert(bucket, object).Context(ctx).Media(io.NewSectionReader(body, 0, body.Size()), chunk)
-		if output != "" {
-			object.Metadata = map[string]string{outputLabel: output}
-			call.IfGenerationMatch(0)
-		}
-		return call.Do()
-	})
+	call := c.objects.Insert(bucket, object).Context(ctx).Media(io.NewSectionReader(body, 0, body.Size()), chunk)
+	if output != "" {
+		object.Metadata = map[string]string{outputLabel: output}
+		call.IfGenerationMatch(0)
+	}
+	written, err := call.Do()
 	if err != nil {
 		return "", fromGCS(err)
 	}

@@ -9,26 +9,60 @@ import (
 	"testing"
 )
 
-func TestEachCloudIsAskedAgainAfterOne503(t *testing.T) {
+// passingFaults are statuses, and 0 for a connection that breaks.
+var passingFaults = []int{0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable}
+
+func failWith(status int, w http.ResponseWriter, r *http.Request) {
+	if _, _ = io.Copy(io.Discard, r.Body); status == 0 {
+		panic(http.ErrAbortHandler)
+	}
+	w.WriteHeader(status)
+}
+
+func TestEachCloudIsAskedAgainAfterAFaultThatMayPass(t *testing.T) {
 	inEachCloud(t, func(t *testing.T, fake *fakeCloud, store Store) {
-		var isBusy atomic.Bool
+		var faults, status atomic.Int32
 		fake.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-			if !isBusy.Swap(false) {
+			if faults.Add(-1) < 0 {
 				return false
 			}
-			_, _ = io.Copy(io.Discard, r.Body)
-			w.WriteHeader(http.StatusServiceUnavailable)
+			failWith(int(status.Load()), w, r)
 			return true
 		})
-		isBusy.Store(true)
-		must(t, openAt(t, store, "a").PutFile(t.Context(), localFiles(t, "rows")[0]))
-		isBusy.Store(true)
-		if files, err := placesOf(t, store).List(t.Context(), store.Prefix, isUnderscored); err != nil || len(files) != 1 || files[0].Size != 4 {
-			t.Errorf("the listing gives %v and %v", files, err)
+		for i, fault := range passingFaults {
+			status.Store(int32(fault))
+			faults.Store(1)
+			must(t, openAt(t, store, fmt.Sprint(i)).PutFile(t.Context(), localFiles(t, "rows")[0]))
+			faults.Store(1)
+			if files, err := placesOf(t, store).List(t.Context(), store.Prefix, isUnderscored); err != nil || len(files) != i+1 || files[i].Size != 4 {
+				t.Errorf("after %d, the listing gives %v and %v", fault, files, err)
+			}
+			faults.Store(1)
+			must(t, placesOf(t, store).Read(t.Context(), store.Prefix+"/0", io.Discard))
 		}
-		isBusy.Store(true)
-		must(t, placesOf(t, store).Read(t.Context(), store.Prefix+"/a", io.Discard))
 	})
+}
+
+func TestACatalogIsAskedAgainButNoCommitIsRepeated(t *testing.T) {
+	for _, fault := range passingFaults {
+		var requests atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if requests.Add(1) == 1 {
+				failWith(fault, w, r)
+				return
+			}
+			fmt.Fprint(w, `{"metadata": {}}`)
+		}))
+		defer server.Close()
+		c := Catalog{Name: "lake", URI: server.URL, Token: "dummy"}.open()
+		if _, _, err := c.loadTable(t.Context(), []string{"n"}, "t"); err != nil {
+			t.Errorf("after %d: %v", fault, err)
+		}
+		requests.Store(0)
+		if err := c.send(t.Context(), http.MethodPost, "commit", "a change", new(any)); err == nil || requests.Load() != 1 {
+			t.Errorf("after %d, a commit was sent %d times, and gave %v", fault, requests.Load(), err)
+		}
+	}
 }
 
 func TestATokenThatACatalogRefusesIsRenewed(t *testing.T) {
