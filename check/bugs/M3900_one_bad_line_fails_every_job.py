@@ -27,6 +27,7 @@ with plain("a/1", "b/1") as c:
     for table in "loaded", "attached":
         verb = table.removesuffix("ed")
         put(table, first, "0.jsonl", 0)
+        put(table, second, "early.jsonl", 300)
         c.must(verb, table, shared / table, site="a")
         bad = put(table, second, "0.jsonl", 100, CUT + DASH)
         put(table, third, "0.jsonl", 200)
@@ -38,7 +39,7 @@ with plain("a/1", "b/1") as c:
             wrong.append(("the bad day ran", table))
 
         c.must(verb, table, shared / table, *QUARANTINE, site="a")
-        expect("all days", f"SELECT count(*), sum(kg) FROM {table}", ["300,600"], "lacks 2 rejected lines", site="b")
+        expect("all days", f"SELECT count(*), sum(kg) FROM {table}", ["400,800"], "lacks 2 rejected lines", site="b")
         expect("a clean day", f"SELECT * FROM {table} WHERE day = '{first}' AND id = 3", [f"3,2,{first}"])
         expect("the lines", f"SELECT file, line, day, error LIKE '%does not fit BIGINT%', length(text) FROM rejects.{table} ORDER BY line",
                [f"{bad},51,{second},false,{len(CUT) - 1}", f"{bad},52,{second},true,{len(DASH) - 1}"])

@@ -42,7 +42,7 @@ type notice struct {
 
 // announce makes jobs wait until end is called. It asks the site for an id, unless it is given one.
 func announce(ctx context.Context, c *client.Client, spec Spec, id string) (n *notice, err error) {
-	n = &notice{client: c, again: id != "", table: spec.Table, found: finder{text: spec.Text}, command: &api.LoadCommand{Id: id, Loader: spec.Loader, Appends: spec.Append, Replaces: spec.Replace}}
+	n = &notice{client: c, again: id != "", table: spec.Table, found: finder{text: spec.Text, without: spec.without}, command: &api.LoadCommand{Id: id, Loader: spec.Loader, Appends: spec.Append, Replaces: spec.Replace}}
 	for _, path := range spec.Paths {
 		path, err := filepath.Abs(path)
 		if err != nil {

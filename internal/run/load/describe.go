@@ -3,6 +3,7 @@ package load
 // This file learns what the sources hold, with the nodes' help where they can read them.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -37,10 +38,10 @@ func lots(sources []*source, slots int) (all [][]*source) {
 // describe has nodes find the sources' columns, and their fingerprints if they have none yet.
 // The loader, in a node's place, finds only the fingerprints, since it can wait to hear which files are new.
 //
-// It goes on after a file that cannot be read, and only notes that in its source. So the command owes only files that the table lacks,
+// It goes on after a file that cannot be read, and then fails for the first. So the command owes only files that the table lacks,
 // even if the others have been moved.
 func (c *command) describe(ctx context.Context, sources []*source) error {
-	return inParallel(ctx, c.crew.slots(), lots(sources, c.crew.slots()), func(ctx context.Context, lot []*source) error {
+	err := inParallel(ctx, c.crew.slots(), lots(sources, c.crew.slots()), func(ctx context.Context, lot []*source) error {
 		return c.crew.do(ctx, task{
 			sources: lot,
 			request: &api.ReadFilesRequest{Text: api.TextOptionsOf(c.Text), Whole: c.extent == textfile.Whole},
@@ -64,6 +65,10 @@ func (c *command) describe(ctx context.Context, sources []*source) error {
 			},
 		})
 	})
+	for _, s := range sources {
+		err = cmp.Or(err, s.unreadable)
+	}
+	return err
 }
 
 // nodeFindings are what a node found in one file. Most files of a load have the same, so they share the bytes.

@@ -166,6 +166,9 @@ func isShut(path string) bool {
 
 // covered hashes every file and folder of which a search of some paths has found all.
 func (f *finder) covered(paths []string) (hashes []uint64) {
+	if len(f.without) > 0 {
+		return nil
+	}
 	all := slices.AppendSeq(slices.Clone(f.searched), maps.Keys(f.seen))
 	for _, folder := range filledBy(paths) {
 		all = append(all, folder, resolved(folder))

@@ -184,7 +184,7 @@ func sampleTyped(ctx context.Context, pool *kernel.Pool, path string, format fil
 // refuseTwins stops a load of both a file and its compressed copy, as `gzip --keep` leaves them.
 func refuseTwins(sources []*source) error {
 	seen := map[string]*source{}
-	for _, s := range tabledb.Except(sources, func(s *source) bool { return s.unreadable != nil }) {
+	for _, s := range sources {
 		key := fileformat.UncompressedName(s.real) + "\x00" + string(s.fingerprint.Content)
 		if twin := seen[key]; twin != nil && !s.fingerprint.Empty {
 			return misfit("%s and %s are one file, and its rows would count twice; move one of them away, or rename it if both should count", twin.path, s.path)

@@ -66,6 +66,9 @@ type Spec struct {
 	Receipts string
 	// Progress, if set, is called as the load goes on, never twice at once.
 	Progress func(Progress)
+
+	// without has the partitions that it leaves out, since an earlier run has found a bad file in each.
+	without []string
 }
 
 // Progress is how far a load has come, and in the end what it added.
@@ -100,9 +103,8 @@ type Progress struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
-// Files loads files at the client's site: all that are new, or none but for a Held. Those that the site's nodes do not
-// convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
-func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
+// loadAll is Files, but loads nothing if any file is bad.
+func loadAll(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
 	done, left, err := runOnce(ctx, c, pool, spec, "")
 	if err == nil && left.GetAgain() != "" {
 		// An earlier command's failure was recorded after this one began, and only a search that comes later can make it good.
@@ -162,7 +164,7 @@ func loadAnnounced(ctx context.Context, notice *notice, pool *kernel.Pool, spec 
 	}
 	clerkStarted() // or the first request would start a second child
 	if err := cmd.describe(ctx, sources); err != nil {
-		return Progress{}, err
+		return Progress{}, cmd.blame(err, sources)
 	}
 	if err := refuseTwins(sources); err != nil && !spec.Text.SkipDuplicates {
 		return Progress{}, err
@@ -170,11 +172,11 @@ func loadAnnounced(ctx context.Context, notice *notice, pool *kernel.Pool, spec 
 	if err := notice.awaitNarrowing(); err != nil {
 		return Progress{}, err
 	}
-	done, err := cmd.loadSoundPartitions(ctx, sources, Progress{Notes: found.notes()})
+	done, err := cmd.load(ctx, sources, Progress{Skipped: len(sources), Notes: found.notes()})
 	if err == nil {
 		cmd.receipts.settle(ctx, c)
-	} else if hint := HowToReject(err, spec.Text); hint != "" {
-		err = fmt.Errorf("%w%s", err, hint)
+	} else {
+		err = cmd.blame(fmt.Errorf("%w%s", err, HowToReject(err, spec.Text)), sources)
 	}
 	done.Notes = slices.Concat(done.Notes, cmd.crew.notes())
 	return done, err
@@ -200,10 +202,8 @@ type command struct {
 	receipts  *receiptBook
 	extent    textfile.Extent
 	announced *notice
-	// leavesSome says that it will fail for some partitions, whatever becomes of the others.
-	leavesSome bool
-	// extendsTable says that the table had columns when the command last offered its files.
-	extendsTable bool
+	// beginsTable says that the table had no columns when the command last offered its files.
+	beginsTable bool
 }
 
 func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
@@ -281,7 +281,7 @@ type loader struct {
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
 	offer.Resumable, offer.Command, offer.HasHealed = l.receipts.resumable(), l.announced.command, l.progress.HealedFiles > 0
-	if !offer.HasHealed && !l.leavesSome { // or else only some of the files are offered
+	if !offer.HasHealed { // after a heal, only the rest of the files are offered
 		offer.Covered = l.announced.found.covered(l.announced.paths)
 	}
 	if offer.Present, err = presentBeside(all, l.Append); err != nil {
@@ -296,7 +296,7 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	l.note(func(p *Progress) {
 		p.Skipped, p.Expired, p.Notes = p.Skipped-int(l.open.Expired), p.Expired+int(l.open.Expired), slices.Concat(p.Notes, l.open.Notes)
 	})
-	if l.extendsTable = len(l.open.Columns) > 0; l.open.Load == nil {
+	if l.beginsTable = len(l.open.Columns) == 0; l.open.Load == nil {
 		return nil
 	}
 	if l.open.Heals { // these files were accepted before, perhaps by a release with fewer doubts
@@ -353,7 +353,7 @@ func (l *loader) malformed(ctx context.Context, sources []*source) error {
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
-	if l.leavesSome && len(l.open.Columns) == 0 {
+	if len(l.without) > 0 && l.beginsTable {
 		return errNewTable
 	}
 	if err := cmp.Or(l.refuseExcludedRows(l.open.UnmatchedFiles), l.announced.refuseSecondReplacement(l.open.ReplacedRows)); err != nil {
@@ -380,7 +380,7 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 	if err := cmp.Or(err, l.announced.telling.Wait()); err != nil {
 		return err
 	}
-	l.open.EndsCommand, l.open.Allows = !l.open.Heals && !l.leavesSome, l.chosen.Widenings(takeWidenings(splits))
+	l.open.EndsCommand, l.open.Allows = !l.open.Heals, l.chosen.Widenings(takeWidenings(splits))
 	err = l.open.Commit(ctx, l.columns(), splits)
 	if code := connect.CodeOf(err); connect.IsWireError(err) && (code == connect.CodeAborted || code == connect.CodeInvalidArgument) {
 		return overtaken{err}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/base/piece"
 	"braid/internal/base/textfile"
 	"braid/internal/kernel"
@@ -86,58 +87,67 @@ type Held struct {
 
 func (h Held) Unwrap() error { return h.error }
 
-// errNewTable ends a load of some partitions that would fix a table's types without having seen the others.
-var errNewTable = errors.New("the table has no columns yet")
-
-// loadSoundPartitions is load, but goes on without the partitions of bad files, and then fails for those. A folder that is loaded
-// every night would otherwise bring no later day until its bad file had been mended. A replacement is still all or nothing.
-func (c *command) loadSoundPartitions(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
-	var failures []error
-	var held []string
-	for len(sources) > 0 {
-		done, err := sofar, firstUnreadable(sources)
-		if err == nil {
-			done.Skipped = len(sources)
-			done, err = c.load(ctx, sources, done)
-		}
-		if err == nil && len(failures) == 0 {
-			return done, nil
-		} else if sofar.HealedFiles, sofar.HealedRows = done.HealedFiles, done.HealedRows; err == nil {
-			sofar = done
-			break
-		}
-		failures = append(failures, err)
-		i := Blamed(err, pathsOf(sources))
-		if isBad := kernel.ClassOf(err) == kernel.Input || errors.As(err, new(undecodable)); !isBad || i < 0 || c.Replace || len(failures) > mostBadPartitions {
-			return sofar, failures[0]
-		}
-		bad := sources[i].partition
-		c.leavesSome, sources = true, slices.DeleteFunc(slices.Clone(sources), func(s *source) bool {
-			if s.partition == bad {
-				held = append(held, s.path)
-			}
-			return s.partition == bad
-		})
-		if bad == "" || len(sources) == 0 && !c.extendsTable {
-			return sofar, failures[0]
-		}
-	}
-	if sofar.Files > 0 {
-		failures = append(failures, fmt.Errorf("the other partitions' files are in table %s: %d, with %d rows, as %s", c.Table, sofar.Files, sofar.Rows, sofar.Load))
-	}
-	return sofar, Held{errors.Join(failures...), held}
+// A badFile is the failure of a run for one file's own sake, in a partition.
+type badFile struct {
+	error
+	partition string
+	// paths are those of the partition's files, and hasOthers says that the run has found more.
+	paths     []string
+	hasOthers bool
 }
 
-func firstUnreadable(sources []*source) (err error) {
-	for _, s := range sources {
-		err = cmp.Or(err, s.unreadable)
-	}
-	return err
-}
+func (b badFile) Unwrap() error { return b.error }
 
-func pathsOf(sources []*source) (paths []string) {
+// blame makes a badFile of an error if the other partitions may be loaded without that file's. A replacement is all or nothing.
+// So is a table's first load, since some of its files would fix the types, and a flag that the others need would refuse those.
+func (c *command) blame(err error, sources []*source) error {
+	var paths []string
 	for _, s := range sources {
 		paths = append(paths, s.path)
 	}
-	return paths
+	i, isBad := Blamed(err, paths), kernel.ClassOf(err) == kernel.Input || errors.As(err, new(undecodable))
+	if !isBad || i < 0 || sources[i].partition == "" || c.Replace || c.beginsTable {
+		return err
+	}
+	bad := badFile{error: err, partition: sources[i].partition}
+	for _, s := range sources {
+		if s.partition == bad.partition {
+			bad.paths = append(bad.paths, s.path)
+		}
+	}
+	bad.hasOthers = len(bad.paths) < len(sources)
+	return bad
+}
+
+var errNewTable = errors.New("the table has no columns yet")
+
+// Files loads files at the client's site: all that are new, or none but for a Held. Those that the site's nodes do not
+// convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
+//
+// After a bad file it runs again without that file's partition, or a folder that is loaded every night would bring no later day.
+// The first run has failed as any other and owes all its files, and a later one pays only for those that it loads.
+func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
+	done, first := loadAll(ctx, c, pool, spec)
+	failures, held := []error{first}, []string(nil)
+	for err := first; err != nil; {
+		bad, isBad := errors.AsType[badFile](err)
+		if !isBad || len(spec.without) == mostBadPartitions {
+			return done, first
+		} else if len(spec.without) > 0 {
+			failures = append(failures, bad)
+		}
+		if spec.without, held = append(spec.without, bad.partition), append(held, bad.paths...); !bad.hasOthers {
+			break
+		}
+		var more Progress
+		if more, err = loadAll(ctx, c, pool, spec); more.Files > 0 {
+			failures = append(failures, fmt.Errorf("the files of the other partitions are in table %s: %d, with %d rows, as %s", spec.Table, more.Files, more.Rows, more.Load))
+		}
+		more.HealedFiles, more.HealedRows = more.HealedFiles+done.HealedFiles, more.HealedRows+done.HealedRows
+		done = more
+	}
+	if first == nil {
+		return done, nil
+	}
+	return done, Held{errors.Join(failures...), held}
 }

@@ -68,6 +68,7 @@ type finder struct {
 	text textfile.Options
 	// nameOf, if set, gives the name that says a file's format.
 	nameOf   func(path string) string
+	without  []string         // as in Spec
 	excluded []string         // the paths that --exclude matched
 	seen     map[string]route // by real path
 	tables   origin.TableGuard
@@ -131,7 +132,7 @@ func (f *finder) find(paths []string) ([]*source, error) {
 			f.visit(path, partitionsAbove(path), cmp.Or(f.add(path, partitionsAbove(path)), before))
 		}
 	}
-	if f.err != nil {
+	if f.sources = slices.DeleteFunc(f.sources, func(s *source) bool { return slices.Contains(f.without, s.partition) }); f.err != nil {
 		return nil, f.err
 	}
 	if len(f.sources) == 0 {
