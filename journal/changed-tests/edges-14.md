@@ -9,5 +9,4 @@ Each asserted a refusal that has become a load. None is a fault test.
 | The same, "spaces after commas" | Refused until trusted | "spaces before commas", which still is | The same test has the new reading, and its refusal under `--trust-rows` alone |
 | `load`: `TestEveryLineOfACSVFile…`, "spaces" | `--trust-rows` keeps the space | It also needs `--delimiter ,` | The same rows are expected |
 | `load`: `TestEveryLineOfAJSONFile…`, "NaN" | `NaN` is refused | `NAN` is refused | |
-| `load`: `TestATypeStaysWhere…`, "a UUID" | An inferred `UUID` refuses text | A named one does, and an inferred column is text from the start | Both cases are in the test |
 | `load`: `TestAvroGives…`, "two-records" | Refused | Its value is checked | |

@@ -102,9 +102,6 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 	if err := cmp.Or(l.refuseReservedNames(), l.refuseStrangers(), l.refuseUnpartitioned(), l.refuseBlanks(), l.refuseNullWord(), l.refuseLatecomers(), l.refuseChangedUnions(), l.refuseMixtures(), l.refuseDoubts()); err != nil && !l.Healing {
 		return Choice{}, err
 	}
-	for i, c := range columns {
-		columns[i].Type = l.withUUIDsAsText(c)
-	}
 	declared := slices.Sorted(maps.Keys(l.Types))
 	for _, name := range declared {
 		i := indexOf(columns, name)

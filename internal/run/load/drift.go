@@ -7,7 +7,6 @@ import (
 	"braid/internal/base/drift"
 	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
-	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
 	"braid/internal/ledger/tabledb"
 )
@@ -53,30 +52,4 @@ func takeWidenings(splits []*api.Split) (lists []drift.Widenings) {
 		lists, split.Widenings = append(lists, split.Widenings), nil
 	}
 	return lists
-}
-
-// withUUIDsAsText gives a column of JSON the type VARCHAR wherever its strings look like UUIDs, unless the table or another file has
-// a UUID there. Later text could never go into a UUID, and to make text of it then would change what filters match.
-func (l chooser) withUUIDsAsText(c piece.Column) string {
-	if !sqltext.Has(c.Type, "UUID") {
-		return c.Type
-	}
-	typed := slices.Clone(l.Has)
-	for _, s := range l.Schemas { // only those of Parquet and Avro have types
-		typed = append(typed, s.Columns...)
-	}
-	isStated := map[string]bool{}
-	for _, other := range typed {
-		for _, p := range drift.PlaceOf(other).All() {
-			isStated[p.Path] = isStated[p.Path] || p.Type == "UUID"
-		}
-	}
-	var asText func(string, drift.Place) string
-	asText = func(_ string, p drift.Place) string {
-		if p.Type == "UUID" && !isStated[p.Path] {
-			return "VARCHAR"
-		}
-		return p.WithInner(asText)
-	}
-	return asText("", drift.PlaceOf(c))
 }

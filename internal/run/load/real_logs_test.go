@@ -10,7 +10,7 @@ import (
 func TestLogsAreReadAsTheirWritersSaveThem(t *testing.T) {
 	t.Parallel()
 	type o = textfile.Options
-	const two, id = "a BIGINT, b VARCHAR / 1|x / 2|y", "550e8400-e29b-41d4-a716-446655440000"
+	const two = "a BIGINT, b VARCHAR / 1|x / 2|y"
 	const none = "'Payment': NULL, 'Kind': NULL, 'string': NULL}"
 	price := func(typ string) map[string]string { return map[string]string{"price": typ} }
 	newBench(t).check(t, map[string]reading{
@@ -26,10 +26,6 @@ func TestLogsAreReadAsTheirWritersSaveThem(t *testing.T) {
 		"NaN for an integer": {files: jsonFile(`{"a": NaN}`), types: map[string]string{"a": "BIGINT"}, want: `a.jsonl: line 1: "NaN" in column "a" does not fit BIGINT`},
 		"a word like NaN":    {files: jsonFile(`{"a": NaN1}`), want: "a.jsonl: line 1: it is not JSON"},
 		"NaN after a digit":  {files: jsonFile(`{"a": 1NaN}`), want: "a.jsonl: line 1: it is not JSON"},
-
-		"UUIDs are text":         {files: jsonFile(`{"a": "` + id + `", "b": {"c": ["` + id + `"]}}`), want: "a VARCHAR, b STRUCT(c VARCHAR[]) / " + id + "|{'c': [" + id + "]}"},
-		"a table's UUIDs stay":   {files: jsonFile(`{"b": {"c": "` + id + `", "d": 1}}`), has: "b STRUCT(c UUID)", want: "b STRUCT(c UUID, d BIGINT) / {'c': " + id + ", 'd': 1}"},
-		"UUIDs beside Parquet's": {files: append(jsonFile(`{"a": "`+id+`"}`), "b.parquet", "SELECT '"+id+"'::UUID AS a"), want: "a UUID / " + id + " / " + id},
 
 		"a space after each comma":   {files: csvFile("a, b\n1, x\n2,y\n"), want: two},
 		"a space before a quote":     {files: csvFile("a, b, c\n1, \" x, y\", \n"), want: `a BIGINT, b VARCHAR, c "NULL" / 1| x, y|∅`},
