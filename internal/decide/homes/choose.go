@@ -2,6 +2,7 @@ package homes
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -98,11 +99,11 @@ func beyond(keys []piece.Key) piece.Key { return append(slices.Clone(keys[len(ke
 // all small families would choose the same best pair.
 func (s Slice) match(held [][]int64, enough int, input map[piece.Site]int64, net Network) (pairs [][]piece.Site) {
 	p, copies := net.lastLoad(), max(1, enough/len(held))
-	p.Overlap, p.Rebate = s.Overlap, s.Rebate
+	p.Overlap, p.Rebate, p.Mirrored = s.Overlap, s.Rebate, true
 	for _, shares := range held {
 		p.Groups = append(p.Groups, slices.Repeat([]place.Group{s.group(shares, input, net)}, copies)...)
 	}
-	routes := place.Solve(p).Routes
+	routes := solveInTurn(p).Routes
 	for r := range held {
 		route := routes[r*copies+int(draw(s.Attempt, r)*float64(copies))%copies]
 		var pair []piece.Site
@@ -114,6 +115,32 @@ func (s Slice) match(held [][]int64, enough int, input map[piece.Site]int64, net
 		pairs = append(pairs, pair)
 	}
 	return pairs
+}
+
+// solveInTurn finds the placement whose busiest link and busiest processors take the least time together. A night's first jobs wait
+// for the links, and those that read their outputs then wait for the homes' processors. The solver instead lowers the longer of the
+// two times, and would give a small site all the keys that it can work through meanwhile. So it is also asked with slower processors.
+func solveInTurn(p place.Problem) (best place.Placement) {
+	sites, least := p.Sites, math.Inf(1)
+	for _, slower := range slowdowns {
+		p.Sites = slices.Clone(sites)
+		for i := range p.Sites {
+			p.Sites[i].Compute /= slower
+		}
+		placed := place.Solve(p)
+		var sending, computing, sent float64
+		for from, loads := range placed.Load {
+			computing = max(computing, float64(placed.Work[from])/max(sites[from].Compute, 1))
+			for to, load := range loads {
+				sending, sent = max(sending, float64(load)/max(p.Links[from][to].Rate, 1)), sent+float64(load)
+			}
+		}
+		// Every load pays for these homes again, so a tenth more bytes must save a tenth of the time.
+		if cost := (sending + computing) * max(sent, 1); cost < least {
+			best, least = placed, cost
+		}
+	}
+	return best
 }
 
 // group is one range as later slices are expected to have it. A site that has none of this slice will bring its share of the table.

@@ -43,3 +43,28 @@ func TestASmallFirstSliceOfACopyLeavesRoomForTheRestOfTheDay(t *testing.T) {
 		t.Errorf("the sites have %.2f of the keys", shares)
 	}
 }
+
+func TestNoSiteIsAHomeOfFarMoreKeysThanItsProcessorsShare(t *testing.T) {
+	for name, test := range map[string]struct {
+		faster, most float64
+		plain        bool
+	}{
+		"on links that are about as scarce as the processors": {faster: 1, most: 2.5},
+		"on links that are too fast for packing":              {faster: 20, most: 1.3, plain: true},
+	} {
+		for seed := range uint64(3) {
+			net := network(seed, 7)
+			for _, links := range net.Links {
+				for i := range links {
+					links[i].Rate, links[i].Plain = links[i].Rate*test.faster, test.plain
+				}
+			}
+			h, _ := Choose(Family{Copies: true}, slice(1, 1e9, 7), net)
+			for site, share := range keysAt(h, 1, net) {
+				if fair := 2 * siteShares[site]; share > test.most*fair {
+					t.Errorf("%s, seed %d: site %d has %.2f of the keys, where its processors' share is %.2f", name, seed, site, share, fair)
+				}
+			}
+		}
+	}
+}

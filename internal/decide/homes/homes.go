@@ -6,7 +6,7 @@
 //	read.go    choose where a real job reads each part, and see what its groups then have at home
 //
 // A real job goes by where the parts lie, and never by the homes on record. So it needs no case for slices whose homes differ.
-// All of this is pure, and is a hint: a wrong home costs only bytes. See journal/slices-homes.md.
+// All of this is pure, and is a hint: a wrong home costs only bytes. See journal/slices-homes.md and homes-by-cores.md.
 package homes
 
 import (

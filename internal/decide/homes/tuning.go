@@ -26,3 +26,6 @@ const (
 	// Beyond a sample's last key there may be as many bytes as unseenMarks marks stand for. More has a chance of 1 in 3,000.
 	unseenMarks = 8
 )
+
+// slowdowns are the factors on the processors' time among which solveInTurn chooses. Source: homes-by-cores.md.
+var slowdowns = []float64{1, 1.5, 2.25, 3.5, 6}

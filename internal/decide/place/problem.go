@@ -51,6 +51,8 @@ type Problem struct {
 	Copy bool
 	// Packed says that a copy takes compute at both ends, as much as reducing it would.
 	Packed bool
+	// Mirrored says instead that both of a group's sites work through all its pieces, however fast their link is.
+	Mirrored bool
 	// Rebate is how much of a copy need not be sent to a site whose pieces went
 	// straight into the reduce, in proportion to their share of all that was held.
 	Rebate float64

@@ -99,7 +99,7 @@ func (m *model) wayAlong(t tariff, d *demand, along *tree) way {
 	if d.out > 0 {
 		through := m.through(d, along)
 		w.copy = m.seconds(d, w.root).least(func(to int) float64 {
-			return m.carry(t, w.root, to, m.copySize(d, along, to, through)) + t(m.compute(to), m.packing(d, w.root, to))
+			return m.carry(t, w.root, to, m.copySize(d, along, to, through)) + t(m.compute(to), m.unpacking(d, w.root, to))
 		})
 	}
 	return w

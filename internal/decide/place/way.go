@@ -132,18 +132,25 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 			take(net.compute(s), d.held[s]+streams[s].received)
 		}
 	}
-	packed := net.packing(d, w.root, w.copy)
-	take(net.compute(w.root), d.held[w.root]+streams[w.root].received+packed)
+	take(net.compute(w.root), d.held[w.root]+streams[w.root].received+net.packing(d, w.root, w.copy))
 	if w.copy >= 0 {
 		take(net.link(w.root, w.copy), net.copySize(d, w.tree, w.copy, net.through(d, w.tree)))
-		take(net.compute(w.copy), packed)
+		take(net.compute(w.copy), net.unpacking(d, w.root, w.copy))
 	}
 	return list
 }
 
-// packing is the bytes that each end of a link must work through to send the copy over it, if there is one.
+// unpacking is the bytes that a site must work through to take the copy.
+func (net *network) unpacking(d *demand, from, to int) float64 {
+	if net.Mirrored {
+		return d.size
+	}
+	return net.packing(d, from, to)
+}
+
+// packing is the bytes that the reducer must work through to send the copy, if there is one.
 func (net *network) packing(d *demand, from, to int) float64 {
-	if to < 0 || !net.Packed || net.Links[from][to].Plain {
+	if to < 0 || !net.Packed || net.Mirrored || net.Links[from][to].Plain {
 		return 0
 	}
 	return d.out
