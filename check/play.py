@@ -26,6 +26,7 @@ import pair
 import residents
 import restarts
 import rollbacks
+import scorers
 import shippers
 import steward
 import tickets
@@ -179,7 +180,9 @@ class Run:
         self.set_policy()
         self.only_with("shippers", shippers.prepare, self.renew_patience)
         hours = folds.HOURS if "folds" in self.world.extras else 0
-        with self.under_load(shippers.CREW + folds.CREW * bool(hours) + followers.CREW * ("followers" in self.world.extras)):
+        self.only_with("python", scorers.prepare)
+        crews = {"shippers": shippers.CREW, "folds": folds.CREW, "followers": followers.CREW, "rejects": [[shippers.count_rejects]], "python": scorers.CREW}
+        with self.under_load([tasks for extra, crew in crews.items() if extra in self.world.extras for tasks in crew]):
             for _ in range(hours):
                 self.nemesis.rounds(faults // hours, only, lambda: False)
                 folds.pass_an_hour(self.lab, self.nemesis)
@@ -196,6 +199,9 @@ class Run:
         self.only_with("restore", rollbacks.restore, self.nemesis, self.renew_patience)
 
     def drop_shipped(self):
+        for function in scorers.FUNCTIONS:
+            self.only_with("python", writers.define, f"DROP FUNCTION {function}")
+        self.only_with("python", Client.ask, "environment", "remove", "default")
         self.only_with("shippers", shippers.drop)
         for table in ("trips", "trucks", "tolls", "scans", FOLLOWED):  # The lab has loaded the first four.
             self.client.ask("drop", "--table", table)
@@ -373,6 +379,7 @@ class Run:
         self.only_with("deletes", tickets.audit)
         self.only_with("residency", residents.audit)
         self.only_with("shippers", shippers.audit)
+        self.only_with("rejects", shippers.count_rejects)
         self.await_disks("healed", self.world.nodes(), disks.short_of_copies)
         if "two-sites" not in self.world.extras:
             self.await_voters()

@@ -24,6 +24,8 @@ REQUIRED = {
     "dark-loads": ["loads confirmed at a dark site"],
     "folds": ["folds", "faults as a fold began", "lots dropped an hour later", "lots repeated an hour later"],
     "followers": ["followers killed", "followed logs counted in full"],
+    "rejects": ["counts of rejected lines"],
+    "python": ["jobs with Python functions"],
     "restore": ["restores"],
     "residency": [
         "restricted reads served in the region",

@@ -32,7 +32,9 @@ def nights_ended(client: Any) -> int:
 def plan_lot(client: Any, site: str, n: int, kind: str) -> tuple[int, list]:
     lot = next(client.lab.serial)
     args = ["load", TABLE, client.world.write_pings(day(n), lot), *["--replace", "--drop-unmatched"] * (kind == CORRECTION)]
-    client.lab.record("lot", client.lab.now(), lot=lot, site=site, day=day(n), kind=kind)
+    if is_spoilt := "rejects" in client.world.extras and kind == LATE and client.draw.random() < 0.4 and nights_ended(client) > 0:
+        args[2:] = [client.world.write_spoilt_pings(args[2], lot), "--on-error", "quarantine"]
+    client.lab.record("lot", client.lab.now(), lot=lot, site=site, day=day(n), kind=kind, spoilt=is_spoilt)
     return lot, args
 
 
@@ -87,6 +89,16 @@ def read(client: Any, first: int, last: int) -> None:
 def read_history(client: Any) -> None:
     newest = nights_ended(client)
     read(client, 0, client.draw.choice([0, newest]))
+
+
+def count_rejects(client: Any) -> None:
+    """One job counts each lot's rows and its rejected lines, and the rows once more in a way that statistics could answer."""
+    where = f"WHERE day = '{day(0)}'"
+    rows = f"SELECT lot, count(*) AS n FROM {TABLE} {where} GROUP BY lot"
+    rejected = f"SELECT split_part(text, ',', 1)::INT AS lot, count(*) AS rejected FROM rejects.{TABLE} {where} GROUP BY 1"
+    query = f"SELECT *, (SELECT count(*) FROM {TABLE} {where}) AS total FROM ({rows}) FULL JOIN ({rejected}) USING (lot)"
+    client.lab.printed("count rejects", client.site(), ["sql", UNFOLLOWED + query], {})
+    time.sleep(client.draw.uniform(0, 3))
 
 
 def read_state(client: Any, table: str, how: str) -> None:

@@ -10,10 +10,12 @@ from pathlib import Path
 
 from answers import Oracle
 from history import History, earliest
+from scorers import functions_give_one_value
 
 TABLE, STATE, FOLLOWED = "pings", "ping_state", "app_log"
 # A lot that `braid load` adds after its day's watermark is late, and a job need not wait for it.
 ON_TIME, LATE, CORRECTION = "on time", "late", "correction"
+LOT_ROWS = 1000
 MISMATCH = "version mismatch"  # An earlier release's loader may outlive the upgrade.
 QUERY = "SELECT meter, lot, count(*) AS n, sum(units) AS units, max(tag) AS tag FROM {table} WHERE {where} GROUP BY ALL"
 CREATE = f"CREATE TABLE {STATE} AS SELECT 0::INT AS meter, 0::BIGINT AS n, '' AS tag, 0::INT AS night WHERE false"
@@ -143,6 +145,15 @@ def followed_lines_count_once(history: History, oracle: Oracle) -> Iterator[str]
             yield f"the followers loaded {got} of {read['written']} lines"
 
 
+def rejected_lines_go_with_their_rows(history: History, oracle: Oracle) -> Iterator[str]:
+    spoilt = {plan["lot"] for plan in history.all("lot", spoilt=True)}
+    for read in history.all("count rejects", exit=0):
+        lots = oracle.db.sql(f"SELECT lot::INT, n::INT, coalesce(rejected::INT, 0), total::INT FROM {oracle.read([read['file']])}").fetchall()
+        for lot, *counts in lots:
+            if counts != [LOT_ROWS, 2 * (lot in spoilt), LOT_ROWS * len(lots)]:
+                yield f"of {len(lots)} lots at {read['began']}, lot {lot} has the rows, rejected lines and table's rows {counts}"
+
+
 def reached(history: History) -> Iterator[str]:
     known = lots(history)
     yield from (f"lots shipped ({lot.kind})" for lot in known.values() if lot.came < math.inf)
@@ -152,6 +163,8 @@ def reached(history: History) -> Iterator[str]:
     yield from ("followers killed" for _ in history.all("follow", exit=None))
     yield from (f"logs rotated ({entry['how']})" for entry in history.all("rotated"))
     yield from ("followed logs counted in full" for _ in history.all("all lines"))
+    yield from ("counts of rejected lines" for _ in history.all("count rejects", exit=0))
+    yield from ("jobs with Python functions" for _ in history.all("score", exit=0))
     yield from ("restores" for _ in history.all("restored", exit=0))
     yield from ("lots that an earlier release confirmed" for entry in history.all("upgraded") for _ in range(entry["confirmed"]))
     yield from ("folds" for entry in history.all("folded") for _ in range(entry["count"]))
@@ -174,3 +187,4 @@ def write_chain(folder: Path, mark: str) -> None:
 
 
 CHECKS = [shipped_rows_count_once, sound_loads_succeed, state_follows_its_nights, no_step_outruns_its_input, followed_lines_count_once]
+CHECKS += [rejected_lines_go_with_their_rows, functions_give_one_value]

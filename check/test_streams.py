@@ -114,6 +114,40 @@ class Streams(Record):
         self.count_lines("a,4,4,1", "all lines")
         self.expect("followed_lines_count_once")
 
+    def count_rejects(self, row):
+        self.add("lot", lot=1, site="a", day=DAYS[0], kind=LATE, spoilt=True)
+        self.add("count rejects", exit=0, file=self.receive(f"lot,n,rejected,total\n{row}\n"))
+
+    def test_sound_rejects(self):
+        self.count_rejects("1,1000,2,1000")
+        self.expect()
+
+    def test_rejected_lines_count_as_rows(self):
+        self.count_rejects("1,1000,2,1002")
+        self.expect("rejected_lines_go_with_their_rows")
+
+    def test_rejected_lines_are_lost(self):
+        self.count_rejects("1,1000,,1000")
+        self.expect("rejected_lines_go_with_their_rows")
+
+    def score(self, *rows):
+        (folder := self.folder / "world/data/a/trips").mkdir(parents=True)
+        duckdb.sql(f"COPY (SELECT unnest([1, 2]) AS id) TO '{folder}/0.parquet'")
+        self.add("environment", exit=0, number=2)
+        self.add("score", exit=0, file=self.receive("\n".join(["k,number,n,ids", *rows])))
+
+    def test_sound_scores(self):
+        self.score("7,2,1,1", "8,2,1,2")
+        self.expect()
+
+    def test_row_has_two_values_and_another_none(self):
+        self.score("7,2,1,1", "8,2,1,1")
+        self.expect("functions_give_one_value")
+
+    def test_job_ran_in_a_replaced_environment(self):
+        self.score("7,1,2,3")
+        self.expect("functions_give_one_value")
+
     def test_refused_lot(self):
         self.ship(1, exit=3)
         self.expect(SUCCEED)

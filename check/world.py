@@ -60,7 +60,7 @@ class World:
         self.toll_site = draw.choice(self.holders)
         self.trips = {site: draw.randint(8_000, 40_000) for site in self.holders}
         self.links = {
-            pair: {"mbps": draw.choice([8, 15, 40, 100]), "rtt_ms": draw.choice([10, 40, 80, 160])}
+            pair: {"mbps": draw.choice([100] if "python" in extras else [8, 15, 40, 100]), "rtt_ms": draw.choice([10, 40, 80, 160])}
             for pair in itertools.combinations(self.sites, 2)
         }
         # In splits. One site has far more than the rest, which have mapped long before it has.
@@ -156,6 +156,17 @@ class World:
         with duckdb.connect(config={"threads": 1}) as db:
             db.execute(f"COPY ({rows}) TO '{folder}/{lot}.parquet'")
         return folder
+
+    def write_spoilt_pings(self, folder, lot):
+        """Makes the same lot as CSV, with a cut line and a bad value among its rows."""
+        (spoilt := self.folder / "spoilt" / str(lot) / folder.name).mkdir(parents=True)
+        with duckdb.connect(config={"threads": 1}) as db:
+            db.execute(f"COPY (FROM read_parquet('{folder}/{lot}.parquet', hive_partitioning = false)) TO '{spoilt}/{lot}.csv'")
+        lines = (spoilt / f"{lot}.csv").read_text().splitlines(keepends=True)
+        lines.insert(1 + lot % 900, f"{lot},7\n")
+        lines.insert(950, f"{lot},7,tag,many,2012-01-01 00:00:00\n")
+        (spoilt / f"{lot}.csv").write_text("".join(lines))
+        return spoilt
 
     def write_book(self, lot):
         """Makes a lot of `books`, with one file in each of two partitions."""

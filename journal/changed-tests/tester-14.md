@@ -43,3 +43,9 @@ That limit only ends a test which hangs, and is 20 minutes for this one. Its ass
 
 `TestAFileThatTwoSitesConfirmAtOnce…` failed once in 450 runs, with the debt at the other site. The fixture's `AnswerBarriers` flushed a site's log whenever its gate was out of step, and so could publish a test's next load.
 It now flushes only when it is asked to pause, and otherwise just opens the gate. 900 further runs passed. No assertion changed.
+
+## Second readings of the others' changes
+
+| Page | Verdict |
+|---|---|
+| [edges-14.md](edges-14.md) | Each row is true, by the diff. `TestAFailedLoadAddsNothing…` follows a narrower promise: a load is now whole for each partition, and `docs/guarantees.md` says so |
