@@ -71,7 +71,8 @@ class Lab:
         shelf = self.world.shelf(node.split("/")[0])
         (shelf / "gates").mkdir(parents=True, exist_ok=True)
         config = self.data(node).parent / "node.yaml"
-        config.write_text(f"{config.read_text()}programs: true\nattach:\n  folders: [{shelf}]\n")
+        others = config.read_text().replace("programs: true\n", "")  # An earlier release's lab does not set it.
+        config.write_text(f"{others}programs: true\nattach:\n  folders: [{shelf}]\n")
 
     def profile(self, site):
         return self.root / "profiles" / f"{site}.yaml"

@@ -17,6 +17,7 @@ def play(hours):
             return sorted({path.relative_to(c.root).parts[0][0] for path in stored(c, "job-")})
 
         c.must("submit", "--wait", "--name", "rollup", "SELECT 1")
+        eventually(lambda: len(holders()) == 2, "the job's spare copy had gone")  # a part that is rerouted leaves one at a third site
         stays, dark = holders()
         c.stop(f"{dark}/1")
         # The status counts from four hours even before there is a record.

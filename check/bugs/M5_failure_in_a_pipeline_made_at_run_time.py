@@ -2,16 +2,7 @@
 
 The first command dies at its third line, so a job that finishes has lost rows. The control has a first command that does not die.
 """
-import time
 from trial import *
-
-
-def allow_programs(t):
-    for config in (t.root / "disk").glob("*/nodes/*/*/node.yaml"):
-        config.write_text(config.read_text() + "programs: true\n")
-    for site in t.sites:
-        t.event(f"kill: {site}, for: 1s")
-    time.sleep(4)
 
 
 def run(t, name, *commands):
@@ -23,7 +14,6 @@ def run(t, name, *commands):
 
 DIES = "awk 'NR == 3 {exit 3} {print}'"
 with cluster("ab") as t:
-    allow_programs(t)
     t.table("words", "SELECT 'w' || i AS w, i FROM range(100) r(i)", sites="a")
     EVAL = 'line="@ | sort > f; cat f"; eval "$line"'
     assert len(run(t, "whole", "--mapper", EVAL.replace("@", "cat"), "--reducer", "cat")) == 100

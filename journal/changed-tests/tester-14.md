@@ -44,6 +44,11 @@ That limit only ends a test which hangs, and is 20 minutes for this one. Its ass
 `TestAFileThatTwoSitesConfirmAtOnce…` failed once in 450 runs, with the debt at the other site. The fixture's `AnswerBarriers` flushed a site's log whenever its gate was out of step, and so could publish a test's next load.
 It now flushes only when it is asked to pause, and otherwise just opens the gate. 900 further runs passed. No assertion changed.
 
+M2563's set-up took the sites with the job's files for the output's two, straight after the job. A copy that is begun at one site and rerouted stays there until the attempt is swept, so the script now waits until two are left.
+That cause is from reading, and was not reproduced. The trial and its verdict are the same.
+
+`braid lab up` now allows programs, so ten reproductions that added that key could not start their nodes. They no longer add it, nor restart the nodes only for that.
+
 ## Second readings of the others' changes
 
 | Page | Verdict |
