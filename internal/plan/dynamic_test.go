@@ -99,10 +99,10 @@ func TestRowsThatLieTogetherStayAtHome(t *testing.T) {
 // Where each site has its own range of one table's keys, a plain shuffle leaves the rows at home, whichever side that table is.
 func TestKeysThatLieByRangeAreNotTracked(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 3, `CREATE TABLE heads AS SELECT i AS id, md5(i::VARCHAR) AS note FROM range(6000) t(i);
-		CREATE TABLE lines AS SELECT i // 2 AS id, md5('l' || i) AS line FROM range(12000) t(i);`)
-	w.spread(t, "heads", "id // 2000", 1)
-	w.spread(t, "lines", "if(rowid % 100 = 0, rowid // 100 % 3, id // 2000)", 1)
+	w := newWorld(t, 3, `CREATE TABLE heads AS SELECT 'n' || 10000 + i AS id, md5(i::VARCHAR) AS note FROM range(6000) t(i);
+		CREATE TABLE lines AS SELECT 'n' || 10000 + i // 2 AS id, md5('l' || i) AS line FROM range(12000) t(i);`)
+	w.spread(t, "heads", "rowid // 2000", 1)
+	w.spread(t, "lines", "if(rowid % 100 = 0, rowid // 100 % 3, rowid // 4000)", 1)
 	for _, from := range []string{"heads JOIN lines", "lines JOIN heads", "lines LEFT JOIN heads"} {
 		r := w.newRun(t, 1, 500)
 		if r.verify(t, "SELECT count(*), max(note || line) FROM "+from+" USING (id)", false); slices.Contains(r.plan.Rules, "colocated-shuffle") {
