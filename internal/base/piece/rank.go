@@ -14,6 +14,8 @@ type Rank struct {
 	// Chain counts the longest chain of its user's open jobs that wait for this one. Unless a job is over in a moment, the longer
 	// chain goes before less work, since the jobs of a chain cannot make up for lost time by running side by side.
 	Chain int `cbor:",omitempty"`
+	// HeadStart is taken off Work when jobs are compared, for one whose end leaves the links idle for long.
+	HeadStart int `cbor:",omitempty"`
 	// User submitted the job. It is not compared: users of one priority
 	// get equal shares of a queue, and Compare orders the jobs within a share.
 	User string `cbor:",omitempty"`
@@ -75,7 +77,7 @@ func (r Rank) Compare(s Rank) int {
 		r.CompareDeadlines(s),
 		cmp.Compare(min(r.Work, SmallWork+1), min(s.Work, SmallWork+1)),
 		cmp.Compare(s.Chain, r.Chain),
-		cmp.Compare(r.Work, s.Work),
+		cmp.Compare(r.Work-r.HeadStart, s.Work-s.HeadStart),
 		cmp.Compare(r.Seq, s.Seq),
 	)
 }

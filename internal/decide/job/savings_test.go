@@ -18,13 +18,15 @@ type rollup struct {
 	atlas *job.Atlas
 	now   time.Duration
 	// These are of its orders so far.
+	rank        piece.Rank
 	asks, packs bool
+	routes      map[int]map[int64]bool // by group, each Seq that it has had
 }
 
 var rollupSites = []piece.Site{"a", "b", "c", "d"}
 
 func startRollup(slots int, options job.Options, rate func(from, to piece.Site) int64) *rollup {
-	r := &rollup{atlas: job.NewAtlas()}
+	r := &rollup{atlas: job.NewAtlas(), routes: map[int]map[int64]bool{}}
 	for _, site := range rollupSites {
 		r.atlas.Add(site, 0)
 		r.atlas.Connected(site)
@@ -71,10 +73,14 @@ func (r *rollup) measure(slots int, rate func(from, to piece.Site) int64) {
 func (r *rollup) run(d time.Duration) {
 	for end := r.now + d; r.now < end; r.now += 100 * time.Millisecond {
 		for _, o := range r.Decide(r.now).Orders {
+			r.rank = o.Rank
 			for _, steps := range o.Steps {
 				r.packs = r.packs || steps.Pack
 				for _, send := range steps.Sends {
-					r.asks = r.asks || send.Ask
+					if r.asks = r.asks || send.Ask; r.routes[steps.Group] == nil {
+						r.routes[steps.Group] = map[int64]bool{}
+					}
+					r.routes[steps.Group][steps.Seq] = true
 				}
 			}
 		}
@@ -102,8 +108,28 @@ func TestASavingIsBoughtOnlyWhileItSparesMoreThanTheLinksCarryMeanwhile(t *testi
 		"fast links":           {everyLink(3e6), false, false},
 		"fast but at one site": {slowSite, true, true},
 	} {
-		if r := startRollup(1, job.Options{}, c.rate); r.asks != c.asks || r.packs != c.packs {
-			t.Errorf("with %s, asks=%t and packs=%t", name, r.asks, r.packs)
+		if r := startRollup(1, job.Options{}, c.rate); r.asks != c.asks || r.packs != c.packs || (r.rank.HeadStart > 0) != c.asks {
+			t.Errorf("with %s, asks=%t, packs=%t and the head start is %d", name, r.asks, r.packs, r.rank.HeadStart)
 		}
+	}
+}
+
+func TestAGroupThatAsksIsRoutedAgainOnlyIfItWouldBeFarTooLate(t *testing.T) {
+	rerouted := func(options job.Options, fallenTo int64) (groups int) {
+		r := startRollup(8, options, everyLink(4e6/2))
+		r.measure(8, func(from, to piece.Site) int64 {
+			if from == "b" && to == "a" {
+				return fallenTo
+			}
+			return 4e6 / 2
+		})
+		r.run(3 * time.Second)
+		for _, seqs := range r.routes {
+			groups += min(1, len(seqs)-1)
+		}
+		return groups
+	}
+	if dipped, collapsed := rerouted(job.Options{}, 1.1e6), rerouted(job.Options{}, 50e3); dipped > 0 || collapsed == 0 {
+		t.Errorf("%d groups were routed again when a link dipped, and %d when it collapsed", dipped, collapsed)
 	}
 }

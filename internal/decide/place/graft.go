@@ -64,7 +64,7 @@ func (g *graft) move(s int) (moved bool) {
 		g.bundleUp(at)
 	}
 	onward := onward{graft: g, branch: &branch, known: only(g.root)}
-	size := branch.sent()
+	size := g.Asking.Crossing(branch.sent(), branch.all.bytes)
 	best, lowest := was, (g.carry(g.tariff, s, was, size)+onward.from(was))*worthGrafting
 	prices := g.price[g.link(s, 0):]
 	for to := range (g.live[s] &^ only(was)).all() {
@@ -109,7 +109,8 @@ func (o *onward) from(site int) float64 {
 		with := o.bundles[site]
 		with.add(o.branch)
 		before, after := o.bundles[site].sent(), with.sent()
-		cost = o.from(to) + o.carry(o.tariff, site, to, after) - o.carry(o.tariff, site, to, before)
+		cost = o.from(to) + o.carry(o.tariff, site, to, o.Asking.Crossing(after, with.all.bytes)) -
+			o.carry(o.tariff, site, to, o.Asking.Crossing(before, o.bundles[site].all.bytes))
 		if after < with.all.bytes {
 			cost += o.tariff(o.compute(site), o.branch.all.bytes)
 		}

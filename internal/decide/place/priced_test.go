@@ -92,6 +92,17 @@ func TestMergingOnTheWayBeatsTheOptimumWithout(t *testing.T) {
 	}
 }
 
+func TestPiecesThatAskFirstLoadALinkWithTheirOutlinesAndWinners(t *testing.T) {
+	// Every key is at both sites, and site 0 must send. Half of a row is a maximum, of which each site wins half.
+	p := even(Priced, 10, 1, 1)
+	p.Overlap, p.Sites[0].Compute = []Presence{{Sites: 0b11, Share: 1}}, 0
+	whole := Solve(p).Load[0][1]
+	p.Asking = Asking{Spared: 0.5, Winners: 0.25}
+	if asked := Solve(p).Load[0][1]; asked != whole*3/4 {
+		t.Errorf("%d bytes are to cross, and %d without asking", asked, whole)
+	}
+}
+
 func TestSlowComputeLimitsASitesSeats(t *testing.T) {
 	p := even(Priced, 100, 10, 1, 1)
 	p.Sites[0].Compute = megabyte / 4

@@ -47,6 +47,8 @@ type Problem struct {
 	// Overlap says how much merging saves: which sets of sites have keys in
 	// common. If it is empty, merging saves nothing.
 	Overlap []Presence
+	// Asking is set if the pieces cross links without the minimums and maximums that lose.
+	Asking Asking
 	// Copy says that each part must also reach a second site.
 	Copy bool
 	// Packed says that a copy takes compute at both ends, as much as reducing it would.
@@ -66,6 +68,16 @@ type Problem struct {
 	// Budget, if it is set, has cost count before time.
 	Budget *Budget
 }
+
+// Asking says what is left of pieces that go by outlines. Every key of a merged piece costs its outline, but only a winning value
+// is sent, and a piece has the more of those the more shares went into it. The zero value leaves pieces whole.
+type Asking struct {
+	Spared  float64 // the share of a piece's bytes that its outline does without
+	Winners float64 // the bytes of winning values for each byte of the shares' own pieces
+}
+
+// Crossing is the bytes that cross a link for a piece of some size, which was merged from so many.
+func (a Asking) Crossing(size, apart float64) float64 { return (1-a.Spared)*size + a.Winners*apart }
 
 // Parts are the parts of the Priced rule.
 // A job can go without each, which gains a baseline for measuring that part, and is for nothing else. By default

@@ -91,6 +91,7 @@ type use struct {
 type stream struct {
 	bundle
 	received, sent float64
+	apart          float64 // what it sends, before any merge
 	merged         bool
 }
 
@@ -106,14 +107,14 @@ func (net *network) flow(d *demand, w way) []stream {
 	}
 	for _, s := range w.order {
 		at, next := &streams[s], &streams[w.next[s]]
-		at.sent = d.held[s] + at.received
+		at.sent, at.apart = d.held[s]+at.received, d.held[s]+at.apart
 		if w.merges {
 			if size := at.size(); size < WorthMerging*at.sent {
 				at.sent, at.merged = size, true
 			}
 			next.add(&at.bundle)
 		}
-		next.received += at.sent
+		next.received, next.apart = next.received+at.sent, next.apart+at.apart
 	}
 	return streams
 }
@@ -127,7 +128,7 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 	}
 	streams := net.flow(d, w)
 	for _, s := range w.order {
-		take(net.link(s, w.next[s]), streams[s].sent)
+		take(net.link(s, w.next[s]), net.Asking.Crossing(streams[s].sent, streams[s].apart))
 		if streams[s].merged {
 			take(net.compute(s), d.held[s]+streams[s].received)
 		}

@@ -86,7 +86,7 @@ func (q *queue) add(now stamp, t *transfer, rate float64) {
 	q.begin(t)
 }
 
-// rerank gives an owner's parcels its latest work left and chain, and returns their unsent bytes. The work falls as a job nears
+// rerank gives an owner's parcels its latest work left, chain and head start, and returns their unsent bytes. The work falls as a job nears
 // its end, and its later parcels would otherwise overtake its earlier ones.
 func (q *queue) rerank(owner piece.Owner, latest piece.Rank) (unsent int64) {
 	changed := false
@@ -94,8 +94,8 @@ func (q *queue) rerank(owner piece.Owner, latest piece.Rank) (unsent int64) {
 		if t.Owner != owner {
 			continue
 		}
-		if unsent += t.Size - t.offset; t.Rank.Work != latest.Work || t.Rank.Chain != latest.Chain {
-			t.Rank.Work, t.Rank.Chain, changed = latest.Work, latest.Chain, true
+		if unsent += t.Size - t.offset; t.Rank.Work != latest.Work || t.Rank.Chain != latest.Chain || t.Rank.HeadStart != latest.HeadStart {
+			t.Rank.Work, t.Rank.Chain, t.Rank.HeadStart, changed = latest.Work, latest.Chain, latest.HeadStart, true
 		}
 	}
 	if changed {

@@ -74,6 +74,9 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	if to := o.Copy; to >= 0 {
 		copying = append(copying, st.weigh(g, r.delivery(st, g, way.hops, o.Reducer, to)))
 	}
+	if o.awaited == 0 {
+		r.chooseOutlines(st, g, &way)
+	}
 	all := slices.Concat(way.hops, copying)
 	if !r.isLive(o.Reducer) && o.awaited == 0 || slices.ContainsFunc(all, func(h hop) bool { return h.rate == 0 }) {
 		return false
@@ -87,7 +90,6 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	if g.reducing() {
 		r.assign(g, o)
 	}
-	g.route.outlines = o.awaited == 0 && r.outlines(st, g, way.hops)
 	r.owe(g, all)
 	st.touch(g)
 	return true

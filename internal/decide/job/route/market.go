@@ -89,8 +89,11 @@ func (c *cluster) tollKeeper() (keeper order.Load, found bool) {
 
 // addOtherJobs gives a network its backlogs and tolls.
 func (c *cluster) addOtherJobs(n *network) {
+	// A job with a head start plans around the smaller ones that it overtakes, too, since the night needs the links for them all.
+	bySize := c.rank
+	bySize.HeadStart = 0
 	for load := range c.otherLoads() {
-		if load.Rank.Compare(c.rank) <= 0 {
+		if load.Rank.Compare(bySize) <= 0 {
 			c.each(n, load, func(from, to int, backlog *int64, _ *float64) { *backlog += load.KiB[from][to] << 10 })
 		}
 	}

@@ -131,6 +131,9 @@ func (r *Router) problem(st *stage, l lot, offers map[*group]*offer, standsFor f
 		p.Groups = append(p.Groups, enlarged(*want, standsFor))
 	}
 	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st, net)
+	if r.outlinesPay(st) {
+		p.Asking = st.asking(&st.sizes)
+	}
 	p.Budget = st.budget(r)
 	passOverLate(p.Sites, r.wholesDue(st, r.stages, net))
 	p.Links = net.linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })

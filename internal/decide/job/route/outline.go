@@ -5,6 +5,7 @@ import (
 
 	"braid/internal/decide/job/rules"
 	"braid/internal/decide/order"
+	"braid/internal/decide/place"
 	"braid/internal/decide/sample"
 )
 
@@ -17,12 +18,17 @@ func (c *cluster) worthAsking(st *stage, sizes *sizes, seconds float64, price or
 	if len(st.Spec().Extremes) == 0 || c.config.Unasked {
 		return false
 	}
-	// Of the sites that have a key, one wins.
-	losing, saving := 1-sizes.shrink(st.Whole()), 0.0
-	for _, x := range st.Spec().Extremes {
-		saving += x.Share * (losing - outlineBytes/x.Bytes)
-	}
+	saving := 1 - st.asking(sizes).Crossing(1, 1)
 	return saving >= leastSaving && saving*seconds > outlineDelay.Seconds() && price.Buys(order.Asking)
+}
+
+// asking says what outlines leave of the stage's pieces. Of the sites that have a key, one wins.
+func (st *stage) asking(sizes *sizes) (a place.Asking) {
+	for _, x := range st.Spec().Extremes {
+		a.Spared += x.Share * (1 - outlineBytes/x.Bytes)
+		a.Winners += x.Share * sizes.shrink(st.Whole())
+	}
+	return a
 }
 
 // willAsk is worthAsking for a stage that is not cut yet.
@@ -41,15 +47,23 @@ func (r *Router) willAsk(st *stage, samples []sample.Share, seconds float64) boo
 // outlinesPay is worthAsking for the rest of a stage. Outlines trade processor time for bytes, so they
 // wait while it is some site's slots, and not the links, that hold the stage back.
 func (r *Router) outlinesPay(st *stage) bool {
-	left := st.matching.left
-	busy := func(sh rules.Share) bool { return r.bulletin(sh.Site).Queue > left/idleShare }
-	return !st.HasFewGroups() && r.worthAsking(st, &st.sizes, left.Seconds(), st.price) && !slices.ContainsFunc(st.Shares(), busy)
+	busy := func(sh rules.Share) bool { return r.bulletin(sh.Site).Queue > st.matching.left/idleShare }
+	return r.meansToAsk(st) && !slices.ContainsFunc(st.Shares(), busy)
 }
 
-// outlines reports whether a group that is being committed to these hops should go by outlines.
-func (r *Router) outlines(st *stage, g *group, hops []hop) bool {
+// meansToAsk reports whether the rest of a stage goes by outlines whenever slots are to spare.
+func (c *cluster) meansToAsk(st *stage) bool {
+	return st.IsCut() && !st.HasFewGroups() && c.worthAsking(st, &st.sizes, st.matching.left.Seconds(), st.price)
+}
+
+// chooseOutlines has a route that is being committed go by outlines, if it should, and then counts only what its hops will carry.
+func (r *Router) chooseOutlines(st *stage, g *group, way *route) {
 	fast := func(h hop) bool { return r.network().links[h.From][h.To].Plain }
-	return r.outlinesPay(st) && g.reducing() && st.sizes.apart(g, st.Whole()) > outlineAbove && !slices.ContainsFunc(hops, fast)
+	way.outlines = r.outlinesPay(st) && way.cover == st.Whole() && st.sizes.apart(g, st.Whole()) > outlineAbove && !slices.ContainsFunc(way.hops, fast)
+	for i := 0; way.outlines && i < len(way.hops); i++ {
+		h := &way.hops[i]
+		h.size = int64(st.asking(&st.sizes).Crossing(float64(h.size), float64(st.sizes.apart(g, h.Cover))))
+	}
 }
 
 // markOutlines says of the hops that a route has yet to make whether they go by outlines. All do or none, since

@@ -88,5 +88,10 @@ func (r *Router) Rerank(base piece.Rank) piece.Rank {
 	}
 	seconds := leastWork + bytes/cluster.exchange + slotSeconds/cluster.slots + min(guessed/cluster.exchange, mostGuessed)
 	r.rank.Work = piece.WorkOf(seconds) - bits.Len64(uint64((r.view.Now()-r.began)/ageStep))
+	// Groups that go by outlines take tens of seconds on their way, so the links run dry for that long at the end of
+	// such a stage. If it goes before the jobs that are not far smaller, those fill the links meanwhile.
+	if slices.ContainsFunc(r.stages, r.meansToAsk) {
+		r.rank.HeadStart = max(0, min(headStart, r.rank.Work-piece.WorkOf(leastAheadOf)))
+	}
 	return r.rank
 }

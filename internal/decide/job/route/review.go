@@ -48,8 +48,13 @@ func (r *Router) isMoving(st *stage, g *group) bool {
 
 // isLate reports whether a hop, behind so many bytes, would end well after the
 // usual seconds, or would end after them on a link that has slowed since it was chosen.
+// A group that goes by outlines must be far later, since a new route starts its dialogue afresh.
 func (r *Router) isLate(g *group, h hop, behind int64, usual float64) bool {
 	seconds, rate := r.timeLeft(h, behind), r.network().links[h.From][h.To].Rate
+	if g.route != nil && g.route.outlines {
+		return seconds > overtaken*usual+outlinesLost.Seconds() && r.view.Now() > g.committed+settle ||
+			seconds > usual+outlinesLost.Seconds() && rate < slowed*h.rate
+	}
 	behindOthers := seconds > overtaken*usual && r.view.Now() > g.committed+settle
 	fallen := rate < slowed*h.rate && seconds > min(horizon.Seconds(), usual)
 	return seconds > bearable.Seconds() && (behindOthers || fallen)

@@ -69,6 +69,8 @@ const (
 	// bearable is a wait that is never worth a new route, and settle is how long a route is kept
 	// though it looks late. Each is about what a new route costs in round trips. Source: by hand.
 	bearable, settle = 2 * time.Second, 2 * time.Second
+	// outlinesLost is about what a new route costs a group that goes by outlines. Source: whole-night.md.
+	outlinesLost = 4 * time.Second
 	// A busy site is relieved of a reliefShare-th of its groups at a time, since its queue is heard of
 	// a little late. Source: by hand.
 	reliefShare = 8
@@ -129,6 +131,9 @@ const (
 	mostGuessed = 60
 	// A job counts as half as large each time that its age doubles, from ageStep on.
 	ageStep = 2 * time.Minute
+	// A job that asks before it sends is ranked as if it had headStart halvings less work, down
+	// to that of leastAheadOf seconds, so that shorter jobs still go first. Source: whole-night.md.
+	headStart, leastAheadOf = 3, 2
 	// nightWorth is how many of its own seconds a job gives to save the largest job one. Values from 4 to 16 did alike.
 	// Source: one-market.md.
 	nightWorth = 8
