@@ -86,12 +86,18 @@ func (k *links) probe() {
 
 // affordable lists the links that can be probed up to a rate, with filler of so many bytes in all. Placement takes
 // the others for as fast as the median one, until traffic measures them. Each site begins with the one after itself, so that no site gets everyone's filler.
+// To measure a link again teaches less, so that filler counts for more. The slowest go first, since they cost least and traffic avoids them.
 func (k *links) affordable(budget, enough int64) (sites []piece.Site) {
 	all, known := slices.Collect(k.Sites().All()), k.Links()
 	self := slices.Index(all, k.Site())
-	for _, to := range slices.Concat(all[self+1:], all[:max(self, 0)]) {
-		rate := min(cmp.Or(known[to].Rate, enough), enough)
-		if cost := int64(probeSeconds * float64(rate)); cost <= budget && !known[to].Down {
+	others := slices.Concat(all[self+1:], all[:max(self, 0)])
+	slices.SortStableFunc(others, func(a, b piece.Site) int { return cmp.Compare(known[a].Rate, known[b].Rate) })
+	for _, to := range others {
+		cost := int64(probeSeconds * float64(enough))
+		if rate := known[to].Rate; rate > 0 {
+			cost = int64(probeSeconds * reprobeFactor * float64(min(rate, enough)))
+		}
+		if cost <= budget && !known[to].Down {
 			sites, budget = append(sites, to), budget-cost
 		}
 	}

@@ -95,7 +95,8 @@ func TestProbesSendNoMoreThanTheExchangeWill(t *testing.T) {
 	}{
 		{sites: 20, each: 256 << 10, probed: 0},
 		{sites: 20, each: 5 << 20, probed: 5},
-		{sites: 20, each: 1 << 20, known: 60_000, probed: 19},
+		{sites: 20, each: 1 << 20, known: 60_000, probed: 4},
+		{sites: 20, each: 5 << 20, known: 60_000, probed: 19},
 		{sites: 7, each: 8 << 20, probed: 6},
 		{sites: 64, each: 1 << 30, probed: 63},
 	} {

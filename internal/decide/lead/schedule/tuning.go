@@ -164,6 +164,8 @@ const (
 	fewLinks = 6
 	// probeSeconds is about what a probe sends, in seconds of the rate at which it stops (probe-budget.md).
 	probeSeconds = 0.5
+	// Links that have a rate are probed with at most one reprobeFactor-th of the bytes that the site has to send (probe-budget.md).
+	reprobeFactor = 8
 	// nearlyAsFast is the share of the median rate from which a link counts as fast. It allows for the error of a probe.
 	nearlyAsFast = 0.9
 )
