@@ -71,3 +71,22 @@ func TestABadCountOfBestRowsFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAWideKeyIsSentOnceBesideAnAggregateThatNeedsRows(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, `CREATE TABLE t AS SELECT i AS id, nullif(md5((i % 2500)::VARCHAR), md5('7')) AS k, nullif(i % 11, 3) AS a, nullif(i % 7, 2) AS b FROM range(3000) r(i);`)
+	w.spread(t, "t", "id % 3", 2)
+	sent := func(calls string) int64 {
+		r := w.newRun(t, 1, 1e4)
+		if r.steady = true; !r.verify(t, "SELECT k, "+calls+" FROM t GROUP BY k", false) {
+			t.Errorf("DuckDB gave no answer to %s", calls)
+		}
+		return r.sent
+	}
+	for _, alone := range []string{"count(DISTINCT a)", "list(a ORDER BY a)", "sum(DISTINCT a) FILTER (b > 3)", "median(a)"} {
+		beside := alone + ", count(*), count(b), max(a) FILTER (b = 1)"
+		if one, both := sent(alone), sent(beside); 2*both > 3*one {
+			t.Errorf("%s sent %d bytes, and the first alone %d", beside, both, one)
+		}
+	}
+}

@@ -73,6 +73,7 @@ var ruleTests = map[string]ruleTest{
 	"copied-join":           {nearMiss: "SELECT max(note || name) FROM orders JOIN customers ON agent = customers.customer", copied: "shelf"},
 	"skew-join":             {nearMiss: "SELECT id, name FROM orders JOIN customers USING (customer) WHERE price > credit AND customer > 0"},
 
+	"shared-key":           {nearMiss: "SELECT item, mad(price), max(note) FROM orders GROUP BY item"},
 	"partial-aggregation":  {nearMiss: "SELECT shelf, mad(price) FROM orders GROUP BY shelf"},
 	"top-k-threshold":      {nearMiss: "SELECT shelf, sum(price) AS total, max(note) FROM orders GROUP BY shelf ORDER BY total, shelf LIMIT 10"},
 	"having-threshold":     {nearMiss: "SELECT shelf, max(note) FROM orders GROUP BY shelf HAVING count(*) <= 50"},

@@ -19,6 +19,8 @@ type bundle struct {
 	summed     bool // its rows are states
 	quantile   bool // its rows are values, each with a weight
 	unsortable bool // its quantiles cannot be found from weights, so the reducer repeats each value
+	// carried are more aggregates, whose states its distinct rows carry (shared_key.go).
+	carried []*rel.Aggregate
 
 	flow
 	combine combiner
@@ -86,13 +88,16 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 			all[0].flow = totals
 		}
 	}
+	all, shared := s.shareKey(n, all, f)
 	direct := s.finishGroup(n, all)
 	if len(n.Sets) > 0 || s.fits(direct) || rel.All(all, func(b bundle) bool { return b.summed }) {
+		s.applied.Add(shared...)
 		return direct
 	}
 	large := rel.True
 	if hot := s.hotKeys(direct).keys; n.SizeFrom(f.size).Rows >= fewGroups && !s.copies.spreads(n, all, f) {
 		if len(hot) == 0 {
+			s.applied.Add(shared...)
 			return direct
 		}
 		large = s.hasKey(direct, hot)
@@ -266,6 +271,9 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 	values := map[*rel.Aggregate]*rel.Expr{}
 	var sorted []sortedQuantile
 	for i, b := range all {
+		for _, a := range b.carried {
+			values[a] = a.Merged()
+		}
 		for _, a := range b.aggregates {
 			filter := a.Filter
 			if own := rel.SQL(fmt.Sprint("bundle = ", i)); len(all) > 1 && filter == nil {

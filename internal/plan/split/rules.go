@@ -20,7 +20,7 @@ var Rules = []*rule.Rule{
 	existsLimit, inlineJoin, semiJoinFilterBelowAggregation, broadcastJoin, semiJoinFilter,
 	eagerAggregation, eagerDistinct, lateMaterialization, partitionedBroadcast, copiedJoin, skewJoin,
 	// Aggregation: see group.
-	partialAggregation, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing, quantileBySorting,
+	partialAggregation, sharedKey, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing, quantileBySorting,
 	// Windows and sorts.
 	windowByRanges, rankLimitPushdown, limitPushdown,
 	// An output that needs no shuffle.
