@@ -288,6 +288,9 @@ type Job struct {
 	// As in JobStatus, but only of the attempts that have ended.
 	LinkBytes  int64   `protobuf:"varint,210,opt,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"`
 	EgressCost float64 `protobuf:"fixed64,211,opt,name=egress_cost,json=egressCost,proto3" json:"egress_cost,omitempty"`
+	// The bytes that those attempts sent only to measure links, and their cost. They are not in the two above.
+	ProbeBytes int64   `protobuf:"varint,212,opt,name=probe_bytes,json=probeBytes,proto3" json:"probe_bytes,omitempty"`
+	ProbeCost  float64 `protobuf:"fixed64,213,opt,name=probe_cost,json=probeCost,proto3" json:"probe_cost,omitempty"`
 	// Set if the output is stale: a table that has gained or lost rows since the job read it, directly or through another
 	// job, in partitions that the job's filters do not rule out. Only Status, GetOutput and Jobs with stale_only say so.
 	StaleInput    string `protobuf:"bytes,290,opt,name=stale_input,json=staleInput,proto3" json:"stale_input,omitempty"`
@@ -545,6 +548,20 @@ func (x *Job) GetLinkBytes() int64 {
 func (x *Job) GetEgressCost() float64 {
 	if x != nil {
 		return x.EgressCost
+	}
+	return 0
+}
+
+func (x *Job) GetProbeBytes() int64 {
+	if x != nil {
+		return x.ProbeBytes
+	}
+	return 0
+}
+
+func (x *Job) GetProbeCost() float64 {
+	if x != nil {
+		return x.ProbeCost
 	}
 	return 0
 }
@@ -10776,7 +10793,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\x96\b\n" +
+	"\x04Done\"\xd8\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -10815,6 +10832,10 @@ const file_braid_proto_rawDesc = "" +
 	"link_bytes\x18\xd2\x01 \x01(\x03R\tlinkBytes\x12 \n" +
 	"\vegress_cost\x18\xd3\x01 \x01(\x01R\n" +
 	"egressCost\x12 \n" +
+	"\vprobe_bytes\x18\xd4\x01 \x01(\x03R\n" +
+	"probeBytes\x12\x1e\n" +
+	"\n" +
+	"probe_cost\x18\xd5\x01 \x01(\x01R\tprobeCost\x12 \n" +
 	"\vstale_input\x18\xa2\x02 \x01(\tR\n" +
 	"staleInput\"G\n" +
 	"\tShortfall\x12\x14\n" +

@@ -21,7 +21,11 @@ type costLine struct {
 	Jobs       int     `json:"jobs"`
 	LinkBytes  int64   `json:"link_bytes"`
 	EgressCost float64 `json:"egress_cost"`
+	ProbeBytes int64   `json:"probe_bytes"`
+	ProbeCost  float64 `json:"probe_cost"`
 }
+
+func (l costLine) cost() float64 { return l.EgressCost + l.ProbeCost }
 
 // costKeys has the values of --by.
 var costKeys = map[string]func(*api.Job) string{
@@ -35,7 +39,8 @@ func costVerb() *cobra.Command {
 		Use:   "cost",
 		Short: "Sum up what jobs have sent between sites, and what that cost",
 		Long: `Sum up what the jobs that have ended sent between sites, and what that cost, the
-dearest first. An administrator sets the prices with "braid policy --egress-price".
+dearest first. PROBES is what they sent only to measure links, and COST is of both.
+An administrator sets the prices with "braid policy --egress-price".
 Other users' jobs count only if you may read what they read.`,
 		Example: "  braid cost --since 168h\n  braid cost --by name",
 		Args:    cobra.NoArgs,
@@ -53,9 +58,9 @@ Other users' jobs count only if you may read what they read.`,
 		jobs = slices.DeleteFunc(jobs, func(job *api.Job) bool {
 			return job.LinkBytes == 0 || job.Ended == nil || *since > 0 && time.Since(job.Ended.AsTime()) > *since
 		})
-		rows := [][]string{{strings.ToUpper(*by), "JOBS", "SENT", "COST"}}
+		rows := [][]string{{strings.ToUpper(*by), "JOBS", "SENT", "PROBES", "COST"}}
 		for _, line := range sumCosts(jobs, costKeys[*by]) {
-			if rows = append(rows, []string{line.Key, fmt.Sprint(line.Jobs), size(line.LinkBytes), money(line.EgressCost)}); s.json {
+			if rows = append(rows, []string{line.Key, fmt.Sprint(line.Jobs), size(line.LinkBytes), size(line.ProbeBytes), money(line.cost())}); s.json {
 				err = cmp.Or(err, printJSON(line))
 			}
 		}
@@ -70,10 +75,11 @@ func sumCosts(jobs []*api.Job, keyOf func(*api.Job) string) []costLine {
 	lines := map[string]costLine{}
 	for _, job := range jobs {
 		key := keyOf(job)
-		lines[key] = costLine{key, lines[key].Jobs + 1, lines[key].LinkBytes + job.LinkBytes, lines[key].EgressCost + job.EgressCost}
+		l := lines[key]
+		lines[key] = costLine{key, l.Jobs + 1, l.LinkBytes + job.LinkBytes, l.EgressCost + job.EgressCost, l.ProbeBytes + job.ProbeBytes, l.ProbeCost + job.ProbeCost}
 	}
 	return slices.SortedFunc(maps.Values(lines), func(a, b costLine) int {
-		return cmp.Or(cmp.Compare(b.EgressCost, a.EgressCost), cmp.Compare(b.LinkBytes, a.LinkBytes), cmp.Compare(a.Key, b.Key))
+		return cmp.Or(cmp.Compare(b.cost(), a.cost()), cmp.Compare(b.LinkBytes, a.LinkBytes), cmp.Compare(a.Key, b.Key))
 	})
 }
 

@@ -84,7 +84,7 @@ func (s *wildScheduler) meddle(v lead.View, p lead.Proposals, elapsed time.Durat
 	if s.onceIn(300*time.Millisecond, elapsed) {
 		p.Start(w, n, lead.Way(s.rng.IntN(6)))
 		p.Resume(r)
-		p.Probe(slices.Collect(v.Sites().All()), s.rng.Int64N(1e9)-1e8, 0, s.chance(50))
+		p.Probe(nil, slices.Collect(v.Sites().All()), s.rng.Int64N(1e9)-1e8, 0, s.chance(50))
 	}
 	if len(s.hindered) > 0 && s.onceIn(time.Second, elapsed) {
 		s.hinder(p, s.hindered[0], lead.Unlimited, lead.Keep, order.Enough)

@@ -8,6 +8,9 @@ import (
 // Prices has what a gigabyte (10^9 bytes) costs that leaves each site, in whatever currency the administrator counts in. Other sites' traffic is free.
 type Prices map[Site]float64
 
+// Of is what it costs to send so many bytes from a site.
+func (p Prices) Of(from Site, bytes int64) float64 { return p[from] * float64(bytes) / 1e9 }
+
 // Traffic is the bytes of a job's files that have crossed each link. It names each site once, since it is kept in the job's record.
 type Traffic struct {
 	// Sites has those that sent or received any, sorted.
@@ -16,6 +19,9 @@ type Traffic struct {
 	Bytes []int64 `cbor:"2,keyasint,omitempty"`
 	// Cost is by the prices at the end of each attempt.
 	Cost float64 `cbor:"3,keyasint,omitempty"`
+	// Filler is the bytes that were sent only to measure links for the job. They are in none of the figures above.
+	Filler     int64   `cbor:"4,keyasint,omitempty"`
+	FillerCost float64 `cbor:"5,keyasint,omitempty"`
 }
 
 // NewTraffic takes the bytes by sender and receiver.
@@ -59,7 +65,7 @@ func (t Traffic) Total() (total int64) {
 func (t Traffic) At(prices Prices) Traffic {
 	t.Cost = 0
 	for link, bytes := range t.Links() {
-		t.Cost += prices[link[0]] * float64(bytes) / 1e9
+		t.Cost += prices.Of(link[0], bytes)
 	}
 	return t
 }
@@ -73,6 +79,6 @@ func (t Traffic) Plus(other Traffic) Traffic {
 		}
 	}
 	sum := NewTraffic(links)
-	sum.Cost = t.Cost + other.Cost
+	sum.Cost, sum.Filler, sum.FillerCost = t.Cost+other.Cost, t.Filler+other.Filler, t.FillerCost+other.FillerCost
 	return sum
 }

@@ -202,7 +202,7 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 }
 
 // Traffic is what the attempt has put on each link, with its cost at the present Prices.
-func (d *Driver) Traffic() piece.Traffic { return d.watch.Traffic().At(d.Prices) }
+func (d *Driver) Traffic() piece.Traffic { return d.watch.Cost(d.Prices) }
 
 // Observed is what the job's stages have shown so far.
 func (d *Driver) Observed() map[piece.ID]piece.Observed { return maps.Clone(d.planning.observed) }

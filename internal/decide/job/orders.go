@@ -58,7 +58,7 @@ func (d *Driver) send() {
 		case connection != s.told:
 			o, s.told = d.rules.AllOrders(number), connection
 			o.Recall, o.Observed, o.Sent = !planned, d.planning.all(), d.watch.SentBy(number)
-			o.CPU = d.watch.CPUAt(number)
+			o.CPU, o.Filler = d.watch.CPUAt(number), d.watch.FillerFrom(number)
 		case o.Empty() && s.terms == latest && now < s.toldAt+order.RepeatEvery:
 			continue
 		}

@@ -16,6 +16,8 @@ type links struct {
 	gateways []piece.Node
 	carriers map[piece.Site][]carrier
 	measured map[piece.Site]order.Link
+	// probedFor is the attempt whose cost the probes' filler counts in.
+	probedFor piece.Owner
 }
 
 type carrier struct {

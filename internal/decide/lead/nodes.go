@@ -79,6 +79,9 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	if news.Full {
 		l.spare(n)
 	}
+	if a := l.byOwner[l.links.probedFor]; a != nil {
+		a.filler += news.Filler
+	}
 	for _, to := range slices.Sorted(maps.Keys(news.Links)) {
 		if was := l.links.measured[to]; l.links.hear(n, to, news.Links[to]) {
 			l.Scheduler.Hear(LinkMeasured{to, was, l.links.measured[to]})

@@ -24,6 +24,8 @@ type Job struct {
 	sent     sentCount
 	// cpu is the processor time of its tasks here, and cpuTold what the driver has of that.
 	cpu, cpuTold time.Duration
+	// filler is the bytes that probes have sent from here for its sake, and fillerTold what the driver has of that.
+	filler, fillerTold int64
 	// These are what the driver last heard.
 	usageTold    order.Usage
 	shortageTold order.ShortageState
@@ -80,7 +82,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a := l.byOwner[o.Attempt]
 	if a == nil && o.Fresh {
 		a = &Job{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}, saving: saving{saveAt: l.now + saveEvery}}
-		a.sent, a.cpu = newSentCount(o.Sent), o.CPU.Duration()
+		a.sent, a.cpu, a.filler = newSentCount(o.Sent), o.CPU.Duration(), o.Filler
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
 		l.lookups.pin(a.owner, a.owner) // it may have made parts under another lead
 	}
@@ -136,7 +138,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 // restart begins a new conversation with a driver.
 func (a *Job) restart(from piece.Site, o order.Orders) {
 	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
-	a.shortageTold, a.sent.told, a.cpuTold = order.Enough, nil, 0
+	a.shortageTold, a.sent.told, a.cpuTold, a.fillerTold = order.Enough, nil, 0, 0
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
 	if o.Recall {
 		a.report.Recalled = a.memo()

@@ -244,7 +244,11 @@ func (p Proposals) Carry(to piece.Site, nodes ...*Node) {
 
 // Probe has the carriers measure the links to some sites, if those are idle, with up to so many bytes a second.
 // Those that were fast are measured less often. Afresh says that only the last second's measurements still count.
-func (p Proposals) Probe(sites []piece.Site, rate, fast int64, afresh bool) {
+// The filler counts in the job's cost, and not against its limit.
+func (p Proposals) Probe(j *Job, sites []piece.Site, rate, fast int64, afresh bool) {
+	if j != nil && len(sites) > 0 {
+		p.l.links.probedFor = j.owner
+	}
 	for _, to := range sites {
 		for _, n := range p.l.links.nodes(to) {
 			d := &n.directive

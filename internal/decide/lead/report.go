@@ -48,6 +48,9 @@ func (l *Lead) report(a *Job) {
 		if a.cpu != a.cpuTold {
 			a.report.CPU, a.cpuTold = piece.MillisOf(a.cpu), a.cpu
 		}
+		if a.filler != a.fillerTold {
+			a.report.Filler, a.fillerTold = a.filler, a.filler
+		}
 		a.report.Attempt, a.report.Epoch = a.owner, a.epoch
 		l.out.Reports = append(l.out.Reports, Report{a.driver, a.report})
 		a.report = order.Report{}

@@ -221,6 +221,8 @@ type News struct {
 	Products []Product                 `cbor:",omitempty"`
 	Outcomes []Outcome                 `cbor:",omitempty"`
 	Links    map[piece.Site]order.Link `cbor:",omitempty"` // that it carries
+	// Filler is the bytes that its probes have sent since its last news.
+	Filler int64 `cbor:",omitempty"`
 }
 
 // A Disk is the space of a node's store, in bytes.
@@ -238,7 +240,7 @@ type Disk struct {
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return !n.Full && n.Disk == nil && n.Slots+len(n.Refused)+len(n.Gained)+len(n.Dropped)+len(n.Answers)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
+	return !n.Full && n.Disk == nil && n.Filler == 0 && n.Slots+len(n.Refused)+len(n.Gained)+len(n.Dropped)+len(n.Answers)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
 }
 
 // A Release ends an owner: the node forgets its labels and its memo, and drops these holds.

@@ -29,8 +29,9 @@ type Orders struct {
 	Fresh bool `cbor:",omitempty"`
 	// Sent comes with fresh orders, and is what the site has reported of that. A new lead counts on from it.
 	Sent map[piece.Site]int64 `cbor:",omitempty"`
-	// CPU does the same for the processor time of its tasks.
-	CPU piece.Millis `cbor:",omitempty"`
+	// CPU and Filler do the same for the processor time of its tasks, and the bytes of its probes.
+	CPU    piece.Millis `cbor:",omitempty"`
+	Filler int64        `cbor:",omitempty"`
 	// Recall comes from a driver that has taken over. It keeps the feeds and
 	// layouts of the driver before, and asks for them.
 	Recall bool `cbor:",omitempty"`

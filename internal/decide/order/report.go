@@ -28,6 +28,8 @@ type Report struct {
 	Sent map[piece.Site]int64 `cbor:",omitempty"`
 	// CPU is the processor time of the site's tasks so far, if that has changed. It only goes with a report that is sent anyway.
 	CPU piece.Millis `cbor:",omitempty"`
+	// Filler is the bytes that the site has sent so far to measure links for the job, and goes in the same way.
+	Filler int64 `cbor:",omitempty"`
 	// Ran is the job's running time, whenever that is RanStep more than the driver has.
 	Ran time.Duration `cbor:",omitempty"`
 	// Stall is set when one begins, goes on or ends. A fresh report without it means none.

@@ -147,7 +147,7 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 			return
 		}
 		news, synced := s.inventory.takeNews()
-		news.Links, news.Refused = s.links.changes(), s.carrier.TakeRefused()
+		news.Links, news.Refused, news.Filler = s.links.changes(), s.carrier.TakeRefused(), s.carrier.TakeFiller()
 		now := lead.Disk{Synced: synced, Unreadable: s.store.HasUnreadable()}
 		now.Free, now.Size = s.store.Space()
 		// The lead adds free space to what it knows the node to hold, so the two are told together.

@@ -86,6 +86,7 @@ type Carrier struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
+	filler atomic.Int64
 
 	mu     sync.Mutex
 	links  map[piece.Site]*link
@@ -227,6 +228,9 @@ func (c *Carrier) Cap(to piece.Site, rate float64) {
 	c.refit(to)
 }
 
+// TakeFiller returns the bytes of filler that probes have sent since it was last called.
+func (c *Carrier) TakeFiller() int64 { return c.filler.Swap(0) }
+
 // Stats describes the open links.
 func (c *Carrier) Stats() map[piece.Site]LinkStats {
 	c.mu.Lock()
@@ -243,6 +247,7 @@ func (c *Carrier) link(to piece.Site) *link {
 	defer c.mu.Unlock()
 	if c.links[to] == nil {
 		l := newLink(c.ctx, c.mesh, to)
+		l.filler = &c.filler
 		c.fitting(l)()
 		if c.links[to] = l; c.ctx.Err() == nil {
 			c.wg.Go(l.run)

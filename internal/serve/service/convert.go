@@ -58,7 +58,7 @@ func jobOf(j ledger.Job) *api.Job {
 		State:  api.State(api.State_value[strings.ToUpper(string(j.State))]),
 		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,
 		Driver: string(j.Driver), Attempt: string(j.Attempt), IsProgram: j.Program != core.Blob{}, Rows: j.Output.Rows, Bytes: j.Output.Bytes,
-		LinkBytes: j.Traffic.Total(), EgressCost: j.Traffic.Cost,
+		LinkBytes: j.Traffic.Total(), EgressCost: j.Traffic.Cost, ProbeBytes: j.Traffic.Filler, ProbeCost: j.Traffic.FillerCost,
 		Submitted: timeOf(j.Now), Deadline: timeOf(j.Deadline), Ended: timeOf(j.Ended),
 		TimeZone: j.TimeZone, AllowPartial: j.AllowPartial, Partial: each(j.Partial, shortfallOf), Warnings: each(j.Warnings, legible),
 	}

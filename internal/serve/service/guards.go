@@ -208,6 +208,7 @@ func redact(ctx context.Context, c *auth.Clearance, job *api.Job) (redacted bool
 	}
 	if job.User == c.User.Name {
 		shown.Sql, shown.RequestId, shown.LinkBytes, shown.EgressCost = job.Sql, job.RequestId, job.LinkBytes, job.EgressCost
+		shown.ProbeBytes, shown.ProbeCost = job.ProbeBytes, job.ProbeCost
 	}
 	if err := c.Output(ctx, tabledb.JobID(job.Id)); err == nil { // whoever reads the rows must know how complete they are
 		shown.Rows, shown.Bytes, shown.Warnings, shown.Partial = job.Rows, job.Bytes, job.Warnings, job.Partial

@@ -73,6 +73,7 @@ type site struct {
 	stall    order.Stall
 	sent     map[piece.Site]int64
 	cpu      piece.Millis
+	filler   int64
 }
 
 // New returns a watch that has heard nothing yet.
@@ -88,9 +89,9 @@ func New(c Config, view *rules.View, router *route.Router) *Watch {
 func (w *Watch) Hear(number int, r order.Report) {
 	s := w.sites[number]
 	if r.Fresh {
-		*s = site{name: s.name, sent: s.sent, cpu: s.cpu}
+		*s = site{name: s.name, sent: s.sent, cpu: s.cpu, filler: s.filler}
 	}
-	s.cpu = max(s.cpu, r.CPU)
+	s.cpu, s.filler = max(s.cpu, r.CPU), max(s.filler, r.Filler)
 	s.usage, s.stall = *cmp.Or(r.Usage, &s.usage), *cmp.Or(r.Stall, &s.stall)
 	for to, bytes := range r.Sent {
 		if w.view.Number(to) >= 0 {
@@ -122,6 +123,18 @@ func (w *Watch) Traffic() piece.Traffic {
 
 // SentBy is one site's part of that, by receiver.
 func (w *Watch) SentBy(site int) map[piece.Site]int64 { return maps.Clone(w.sites[site].sent) }
+
+// Cost is Traffic with the probes' filler, at some prices.
+func (w *Watch) Cost(prices piece.Prices) piece.Traffic {
+	t := w.Traffic().At(prices)
+	for _, s := range w.sites {
+		t.Filler, t.FillerCost = t.Filler+s.filler, t.FillerCost+prices.Of(s.name, s.filler)
+	}
+	return t
+}
+
+// FillerFrom is one site's part of the filler.
+func (w *Watch) FillerFrom(site int) int64 { return w.sites[site].filler }
 
 // CPU is the processor time that the sites have reported for the job's tasks.
 func (w *Watch) CPU() (cpu piece.Millis) {

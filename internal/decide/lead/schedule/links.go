@@ -55,7 +55,8 @@ func (k *links) probe() {
 	if k.upset = false; k.now < k.probeAt && !afresh {
 		return
 	}
-	var expected int64
+	var expected, most int64
+	var largest *lead.Job
 	forHomes := false
 	for _, a := range k.jobs {
 		// A job may wait hours for a dark site. Once it has sent what it can, it has no use for the rates.
@@ -66,6 +67,9 @@ func (k *links) probe() {
 			// Slices are made all day, and nobody waits for one. So they make do with old rates, once there are any to choose homes by.
 			if !st.Share().MakesSlice || k.hasUnmeasured() {
 				bytes := toExchange(st, k.Sites().Len())
+				if bytes > most {
+					most, largest = bytes, a.Job
+				}
 				expected, forHomes = expected+bytes, forHomes || bytes > 0 && st.Share().MakesSlice
 			}
 		}
@@ -81,7 +85,7 @@ func (k *links) probe() {
 	if forHomes { // which serve many later jobs
 		budget = math.MaxInt64
 	}
-	k.propose.Probe(k.affordable(budget, enough), enough, k.medianRate(), afresh)
+	k.propose.Probe(largest, k.affordable(budget, enough), enough, k.medianRate(), afresh)
 }
 
 // affordable lists the links that can be probed up to a rate, with filler of so many bytes in all. Placement takes

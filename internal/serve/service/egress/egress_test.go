@@ -54,8 +54,10 @@ func testCost(t *testing.T, c *labtest.Cluster) {
 	if got.LinkBytes != int64(bytes) || got.LinkBytes < got.Job.Bytes || cost == 0 || math.Abs(got.EgressCost-cost) > 1e-9 {
 		t.Errorf("an output of %d bytes has sent %d at a cost of %v, over %v", got.Job.Bytes, got.LinkBytes, got.EgressCost, got.Links)
 	}
+	t.Logf("its probes sent %d bytes, at a cost of %v", got.Job.ProbeBytes, got.Job.ProbeCost)
 	for by, key := range map[string]string{"user": "admin", "name": "sorted", "job": got.Job.Id} {
-		want := fmt.Sprintf(`{"key":%q,"jobs":1,"link_bytes":%d,"egress_cost":%v}`+"\n", key, got.LinkBytes, got.EgressCost)
+		want := fmt.Sprintf(`{"key":%q,"jobs":1,"link_bytes":%d,"egress_cost":%v,"probe_bytes":%d,"probe_cost":%v}`+"\n",
+			key, got.LinkBytes, got.EgressCost, got.Job.ProbeBytes, got.Job.ProbeCost)
 		if listed := c.Do("c", "cost", "--json", "--by", by); listed != want {
 			t.Errorf("got %s, want %s", listed, want)
 		}
