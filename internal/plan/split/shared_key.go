@@ -16,7 +16,7 @@ var sharedKey = &rule.Rule{
 }
 
 // shareKey folds a Group's summed bundle into its only other one, if that sends less. The bundles are filled, from f.
-func (s *splitter) shareKey(n *rel.Node, all []bundle, f flow) ([]bundle, rule.Trace) {
+func shareKey(s *splitter, n *rel.Node, all []bundle, f flow) ([]bundle, rule.Trace) {
 	at := slices.IndexFunc(all, func(b bundle) bool { return b.summed })
 	if len(all) != 2 || at < 0 || len(n.Keys) == 0 || len(n.Sets) > 0 {
 		return all, nil

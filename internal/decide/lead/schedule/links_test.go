@@ -37,6 +37,28 @@ func TestLinksAreNotProbedWhileTheOnlyJobWaitsForADarkSite(t *testing.T) {
 	}
 }
 
+func TestFillerCountsForTheJobWithTheMostToSend(t *testing.T) {
+	r := newRace(1)
+	r.Members([]piece.Node{"a/0"}, []piece.Node{"a/0"}, []piece.Site{"a", "b", "c"})
+	orders := func(attempt piece.Owner, bytes int64) order.Orders {
+		return order.Orders{Attempt: attempt, Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}, Layouts: []*order.Layout{layoutOf(bytes)}}}
+	}
+	r.Ordered("b", orders("small", 8<<20))
+	r.Ordered("b", orders("large", 64<<20))
+	r.Decide(r.now + lead.Tick)
+	r.Heard("a/0", lead.News{Filler: 700})
+	r.Heard("a/0", lead.News{Filler: 50})
+	r.Ordered("b", orders("small", 8<<20)) // fresh orders ask for a report
+	r.Ordered("b", orders("large", 64<<20))
+	told := map[piece.Owner]int64{}
+	for _, report := range r.Decide(r.now + 2*lead.Tick).Reports {
+		told[report.Attempt] = report.Filler
+	}
+	if len(told) != 2 || told["large"] != 750 || told["small"] != 0 {
+		t.Errorf("the drivers are told of %v", told)
+	}
+}
+
 func TestASliceJobProbesOnlyWhileALinkIsUnmeasured(t *testing.T) {
 	sliced := *feed
 	sliced.MakesSlice = true

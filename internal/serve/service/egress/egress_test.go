@@ -4,6 +4,7 @@ package egress_test
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -54,10 +55,13 @@ func testCost(t *testing.T, c *labtest.Cluster) {
 	if got.LinkBytes != int64(bytes) || got.LinkBytes < got.Job.Bytes || cost == 0 || math.Abs(got.EgressCost-cost) > 1e-9 {
 		t.Errorf("an output of %d bytes has sent %d at a cost of %v, over %v", got.Job.Bytes, got.LinkBytes, got.EgressCost, got.Links)
 	}
-	t.Logf("its probes sent %d bytes, at a cost of %v", got.Job.ProbeBytes, got.Job.ProbeCost)
+	if most := 900 * float64(got.Job.ProbeBytes) / 1e9; got.Job.ProbeCost > most+1e-9 {
+		t.Errorf("its probes have sent %d bytes, at a cost of %v", got.Job.ProbeBytes, got.Job.ProbeCost)
+	}
+	probeCost := strconv.FormatFloat(got.Job.ProbeCost, 'f', -1, 64) // as JSON has it, without an exponent
 	for by, key := range map[string]string{"user": "admin", "name": "sorted", "job": got.Job.Id} {
 		want := fmt.Sprintf(`{"key":%q,"jobs":1,"link_bytes":%d,"egress_cost":%v,"probe_bytes":%d,"probe_cost":%v}`+"\n",
-			key, got.LinkBytes, got.EgressCost, got.Job.ProbeBytes, got.Job.ProbeCost)
+			key, got.LinkBytes, got.EgressCost, got.Job.ProbeBytes, probeCost)
 		if listed := c.Do("c", "cost", "--json", "--by", by); listed != want {
 			t.Errorf("got %s, want %s", listed, want)
 		}
