@@ -88,7 +88,7 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 			all[0].flow = totals
 		}
 	}
-	all, shared := shareKey(s, n, all, f)
+	all, shared := keySharing{s}.fold(n, all, f)
 	direct := s.finishGroup(n, all)
 	if len(n.Sets) > 0 || s.fits(direct) || rel.All(all, func(b bundle) bool { return b.summed }) {
 		s.applied.Add(shared...)

@@ -15,8 +15,11 @@ var sharedKey = &rule.Rule{
 	After:  `SELECT note, count(DISTINCT item), sum(n) FROM (SELECT note, item, count(*) AS n FROM orders GROUP BY region, note, item) GROUP BY note`,
 }
 
-// shareKey folds a Group's summed bundle into its only other one, if that sends less. The bundles are filled, from f.
-func shareKey(s *splitter, n *rel.Node, all []bundle, f flow) ([]bundle, rule.Trace) {
+// A keySharing applies that rule.
+type keySharing struct{ *splitter }
+
+// fold puts a Group's summed bundle into its only other one, if that sends less. The bundles are filled, from f.
+func (s keySharing) fold(n *rel.Node, all []bundle, f flow) ([]bundle, rule.Trace) {
 	at := slices.IndexFunc(all, func(b bundle) bool { return b.summed })
 	if len(all) != 2 || at < 0 || len(n.Keys) == 0 || len(n.Sets) > 0 {
 		return all, nil
