@@ -1073,3 +1073,17 @@ It also found **a short answer:** a stream's date no longer stayed open once its
 The check wiped a second node of a site of three while the first one's new member was being promoted. The log began a new epoch, and jobs waited for `braid forgo`, as [the manual](../docs/ledger.md) says they will.
 The check already wipes only disks that the ledger can spare. It now asks the same of the site's log, by the members' own disks (`logs_outlive`).
 **That is a promise which the sites' logs have weakened.** Before, such a site went on as long as each file had a copy.
+
+## Folds, followers, restores, upgrades, rejected lines and Python
+
+A model that wrote none of braid added these to the shippers' run. It then fixed the two bugs of seed 83001 itself. Every run had four cores, which also ran its builds and tests.
+
+A fold needs a closed hour, or 128 loads that are three minutes old. Shorter limits in a special build would have removed the margin that keeps a fold clear of late drops. So the cluster restarts with a binary whose clock is 64 minutes ahead.
+
+| Seed | Code | Run | Result |
+|---|---|---|---|
+| 83001 | 83fb8be8 | `folds`, `dark-loads` | **Failed: a confirmed lot was lost ([M3940](bugs/M3940.md)), and a dropped one stayed ([M3941](bugs/M3941.md)).** It had 43 faults and 5 folds |
+| 83002, 83003, 83004 | f3545339, afd5def4 | `folds`, `restore`, an upgrade from c29452b6 | Stopped by hand, each for a mistake in the new clients: nodes that were killed for good, a binary that was swapped too late, and a missing watermark |
+| 83005 | afd5def4 | The same, and `followers` | Passed: 50 faults, of which 15 fell as a fold or a separation began; 37 folds, 983 lots, 172 followers killed and 70 rotations |
+| 83006 | | `--heal` | Stopped after seconds, since the build had failed and the binary was old |
+| 83007 | 02ed7158 | `--heal` | No node started. The lab had begun to write a key that the check adds too |
