@@ -54,3 +54,5 @@ That cause is from reading, and was not reproduced. The trial and its verdict ar
 | Page | Verdict |
 |---|---|
 | [edges-14.md](edges-14.md) | Each row is true, by the diff. `TestAFailedLoadAddsNothing…` follows a narrower promise: a load is now whole for each partition, and `docs/guarantees.md` says so |
+| [cold-14.md](cold-14.md) | The last two rows are as strict. **The first is weaker.** Its excuse rests on braid's own verdict when the job runs alone. The stricter one, which also demands rows that fit on no node, was tried and does not hold for seed 50284. Three seeds are left with no excuse, and nothing shows that they still reach the placement by room |
+| `TestRowsThatLieTogetherStayAtHome`, not listed | Its keys are now text, so that it fails without its rule. Stricter |
