@@ -137,11 +137,11 @@ type reading struct {
 
 func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, columns []piece.Column) (r reading, err error) {
 	path := sqltext.List([]string{cell})
-	footer, err := e.db.Texts(storedFieldsOf(cell))
+	footer, err := e.db.Select(storedFieldsOf(cell))
 	if err != nil {
 		return r, err
 	}
-	counted, err := e.db.Texts("SELECT num_rows FROM parquet_file_metadata(" + path + ")")
+	counted, err := e.db.Select("SELECT num_rows FROM parquet_file_metadata(" + path + ")")
 	if err != nil {
 		return r, err
 	}

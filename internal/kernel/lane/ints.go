@@ -10,6 +10,8 @@ import (
 const (
 	// sampleRows is how many rows each way of coding is tried on.
 	sampleRows = 512
+	// A small block's trials take leastTrialRows, or one row in mostTrialStride if that is more.
+	leastTrialRows, mostTrialStride = 128, 32
 	// bias, in bits a row, is what a more involved way must save to be chosen.
 	bias = 0.1
 	// Only so many earlier series are tried as guesses, and as masks.
@@ -70,11 +72,13 @@ type model struct {
 
 func (m *model) remember(values []int64, sorted bool) {
 	s, least := series{values: values, least: slices.Min(values)}, 0
-	sample := sampleOf(values)
-	for _, value := range sample {
-		least += int(bit(value == s.least))
+	if m.in == nil { // only the writer chooses masks
+		sample := sampleOf(values)
+		for _, value := range sample {
+			least += int(bit(value == s.least))
+		}
+		s.halves = 50*least > len(sample) && least < len(sample)
 	}
-	s.halves = 50*least > len(sample) && least < len(sample)
 	m.history = append(m.history, s)
 	if !sorted {
 		return
@@ -170,7 +174,7 @@ func (m *model) search(values []int64) (best recipe, size float64) {
 	size = math.Inf(1)
 	for _, k := range masks {
 		var halves [2][]int
-		for row := m.rows - 1; row > 0; row -= stride(m.rows) {
+		for row := m.rows - 1; row > 0; row -= trialStride(m.rows) {
 			h := m.half(k, row)
 			halves[h] = append(halves[h], row)
 		}

@@ -22,9 +22,10 @@ func NewSample(b *Block, widths []int) *Sample {
 	for lo := 0; lo < b.Rows; lo += max(stretchRows, b.Rows/stretches+1) {
 		s.rows.Append(b, lo, min(lo+stretchRows, b.Rows))
 	}
-	s.columns, s.Size = s.rows.Columns(widths), len(appendTight(nil, s.rows, false))
-	for _, column := range s.columns {
-		s.weights = append(s.weights, float64(len(appendTight(nil, column, false)))/float64(column.Rows))
+	ends := []int{0}
+	s.columns, s.Size = s.rows.Columns(widths), len(appendLanes(nil, s.rows, false, func(size int) { ends = append(ends, size) }))
+	for _, width := range widths {
+		s.weights, ends = append(s.weights, float64(ends[width]-ends[0])/float64(s.rows.Rows)), ends[width:]
 	}
 	return s
 }

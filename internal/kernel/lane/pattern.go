@@ -23,13 +23,14 @@ func findPattern(l *Lane, longest int) pattern {
 			seen[i][s[i]] = true
 		}
 	}
-	p := make(pattern, longest)
+	p, all := make(pattern, longest), make([]byte, 256*longest)
 	for i := range p {
+		digits, n := all[256*i:][:256], 0
 		for b, occurs := range &seen[i] {
-			if occurs {
-				p[i] = append(p[i], byte(b))
-			}
+			digits[n&255] = byte(b)
+			n += int(bit(occurs))
 		}
+		p[i] = digits[:n]
 	}
 	return p
 }
@@ -53,8 +54,9 @@ func (p pattern) fields() (ends []int) {
 // those of the position before.
 func appendPattern(out []byte, p pattern) []byte {
 	out = appendCount(out, len(p))
+	runs := make([]byte, 0, 256)
 	for i, digits := range p {
-		var runs []byte
+		runs = runs[:0]
 		for j, b := range digits {
 			if j > 0 && b == digits[j-1]+1 {
 				runs[len(runs)-1] = b
@@ -63,7 +65,7 @@ func appendPattern(out []byte, p pattern) []byte {
 			}
 		}
 		if i > 0 && bytes.Equal(digits, p[i-1]) {
-			runs = nil
+			runs = runs[:0]
 		}
 		out = appendSized(out, runs)
 	}

@@ -57,13 +57,14 @@ func (s scale) undo(residues []int64, numbers []uint64) {
 // roughBits estimates the size of at most sampleRows numbers, with four bins a class.
 func roughBits(numbers []uint64) float64 {
 	var counts [classes * 4]uint16
-	size, extra := mass(len(numbers)), 0
+	size, extra, all := mass(len(numbers)), 0, uint64(0)
 	for _, u := range numbers {
 		class := bits.Len64(u)
+		all |= u
 		counts[class*4+int(afterFirstBit(u, class)>>62)]++
 		extra += max(class-3, 0)
 	}
-	for _, count := range counts {
+	for _, count := range counts[:4*bits.Len64(all)+4] {
 		if count > 0 {
 			size += 1 - masses[count] // a small sample flatters a wide spread
 		}
@@ -104,6 +105,9 @@ func fit(sample []int64) (scale, float64) {
 // stride spreads a sample of at most sampleRows over n rows. It is odd, as
 // periods in data are mostly even.
 func stride(n int) int { return (n+sampleRows-1)/sampleRows | 1 }
+
+// trialStride is for choosing among many ways. It takes fewer rows of a small block, where the trials would cost far more than the coding.
+func trialStride(n int) int { return max(stride(n), min(n/leastTrialRows, mostTrialStride)|1) }
 
 func sampleOf(values []int64) []int64 {
 	sample := make([]int64, 0, min(len(values), sampleRows))

@@ -76,7 +76,7 @@ func (m *model) putList(l *Lane) bool {
 }
 
 func (m *model) suitsPattern(l *Lane) bool {
-	some := &Lane{Ends: l.Ends[:min(m.rows, trialRows)], Data: l.Data}
+	some := &Lane{Ends: l.Ends[:min(m.rows, max(m.rows/16, trialRows/4), trialRows)], Data: l.Data}
 	start, dense := len(m.out), m.dense
 	m.dense = false // on so few rows it would cost more than it tells
 	m.alone(len(some.Ends)).putPattern(some, some.lengths(nil))

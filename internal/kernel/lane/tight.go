@@ -35,7 +35,10 @@ func (t *tight) release() {
 	tights.Put(t)
 }
 
-func appendTight(out []byte, b *Block, dense bool) []byte {
+func appendTight(out []byte, b *Block, dense bool) []byte { return appendLanes(out, b, dense, func(int) {}) }
+
+// appendLanes tells how long its output is after each lane.
+func appendLanes(out []byte, b *Block, dense bool, ended func(size int)) []byte {
 	t := tights.Get().(*tight)
 	defer t.release()
 	t.out, t.dense = out, dense
@@ -49,6 +52,7 @@ func appendTight(out []byte, b *Block, dense bool) []byte {
 		default:
 			m.putInts(l.Ints)
 		}
+		ended(len(t.out))
 	}
 	return t.out
 }
