@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"braid/internal/base/piece"
+	"braid/internal/base/sqltext"
 	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
@@ -29,7 +30,8 @@ func (s *scope) defineRows(name string, columns []piece.Column, blocks []lane.Ex
 	if err != nil {
 		return err
 	}
-	s.define(name, named(columns, duck.Scan(len(s.sources))))
+	names := join(columns, func(_ int, c piece.Column) string { return sqltext.Name(c.Name) })
+	s.define(name, "FROM "+duck.Scan(len(s.sources))+" AS source("+names+")") // casts would add a third to the time for parsing
 	s.sources = append(s.sources, newSource(types, blocks))
 	return nil
 }

@@ -35,7 +35,9 @@ func (t *tight) release() {
 	tights.Put(t)
 }
 
-func appendTight(out []byte, b *Block, dense bool) []byte { return appendLanes(out, b, dense, func(int) {}) }
+func appendTight(out []byte, b *Block, dense bool) []byte {
+	return appendLanes(out, b, dense, func(int) {})
+}
 
 // appendLanes tells how long its output is after each lane.
 func appendLanes(out []byte, b *Block, dense bool, ended func(size int)) []byte {

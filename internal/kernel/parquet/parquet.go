@@ -17,8 +17,9 @@ const (
 	magic = "PAR1"
 	// createdBy has the form that Spark requires before it trusts a file's statistics. It names no release, so that two write the same bytes.
 	createdBy = "braid version 1 (build 1)"
-	// A row group ends at groupRows, or once it has groupBytes in memory. That is looked at every stepRows.
-	groupRows, groupBytes, stepRows = 60 * stepRows, 12 << 20, 2048
+	// A row group ends at groupRows, or once it takes groupBytes in memory and has leastRows, or else at mostBytes. That is looked at every stepRows.
+	groupRows, leastRows, stepRows = 60 * leastRows, 2048, 128
+	groupBytes, mostBytes          = 12 << 20, 32 << 20
 )
 
 // ErrTooLarge means that a HUGEINT has more digits than a DECIMAL can hold.
@@ -61,7 +62,7 @@ func (w *Writer) isFull() bool {
 	for i := range w.pending.Lanes {
 		size += len(w.pending.Lanes[i].Data)
 	}
-	return w.pending.Rows >= groupRows || size >= groupBytes
+	return w.pending.Rows >= groupRows || w.pending.Rows >= leastRows && size >= groupBytes || size >= mostBytes
 }
 
 func (w *Writer) put(data []byte) error {
