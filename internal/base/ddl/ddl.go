@@ -33,6 +33,12 @@ const DefaultEnvironment = "default"
 // the loaded tables and the outputs of named jobs.
 const Database, Public = "braid", "public"
 
+// Temporary is the Schema of CREATE TEMP. As in Postgres, it stands for the connection's own schema, whose name begins with it.
+const Temporary = "pg_temp"
+
+// IsTemporary reports whether a schema is some connection's own.
+func IsTemporary(schema string) bool { return strings.HasPrefix(sqltext.Fold(schema), Temporary+"_") }
+
 // A Key is what a definition is found by. Its names are folded to lower case, and
 // a schema's own key has no Name. Macros have a set of names to themselves, and environments are keyed as macros of no schema.
 type Key struct {

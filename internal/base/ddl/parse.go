@@ -25,6 +25,7 @@ func Parse(sql string) (*Statement, error) {
 	}
 	s := &Statement{Verb: Verb(strings.ToUpper(p.next()))}
 	s.Replace = s.Verb == Create && p.take("or replace")
+	temporary := s.Verb == Create && p.sees("temp table", "temporary table", "temp view", "temporary view") && p.take("temp", "temporary")
 	if s.Kind = p.kind(); s.Kind == "" {
 		return nil, nil
 	}
@@ -36,6 +37,11 @@ func Parse(sql string) (*Statement, error) {
 		p.drop(s)
 	case Alter:
 		p.alter(s)
+	}
+	if temporary && s.Schema == "" {
+		s.Schema = Temporary
+	} else if temporary && s.Schema != Temporary {
+		p.fail("a temporary %s cannot be put in a schema", s.Kind)
 	}
 	if !p.done() {
 		p.unexpected()
@@ -110,15 +116,20 @@ func (p *parser) create(s *Statement) {
 
 // relation reads the rest of a CREATE TABLE or CREATE VIEW.
 func (p *parser) relation(s *Statement) {
-	var columns []string
-	plain := true
+	var columns, typed []string
 	if p.take("(") {
 		for more := true; more; more = p.take(",") {
-			columns = append(columns, sqltext.Name(p.name()))
+			if p.sees("primary key", "foreign key", "unique (", "check (", "constraint") {
+				p.refuseConstraint(p.words)
+			}
+			name := sqltext.Name(p.name())
+			if columns = append(columns, name); s.Kind == Table && !p.sees(",", ")") {
+				typed = append(typed, "CAST(NULL AS "+p.columnType()+") AS "+name)
+			}
 		}
-		plain = p.take(")")
+		p.need(")")
 	}
-	if plain && s.Kind == Table && p.take("partitioned by (") {
+	if s.Kind == Table && p.take("partitioned by (") {
 		for more := true; more; more = p.take(",") {
 			s.PartitionedBy = append(s.PartitionedBy, p.name())
 		}
@@ -126,12 +137,37 @@ func (p *parser) relation(s *Statement) {
 			p.fail("PARTITIONED BY takes only names of the query's columns; give an expression a name in the query")
 		}
 	}
-	if !plain || !p.take("as") {
-		p.fail("write a name, perhaps the names of the columns and PARTITIONED BY (column), and then AS and a query. " +
-			"Columns take the query's types and have no constraints, and files are brought in with `braid load`")
+	if len(typed) > 0 && len(typed) == len(columns) && p.done() {
+		s.Query = "SELECT " + strings.Join(typed, ", ") + " WHERE false"
+		return
+	}
+	if len(typed) > 0 || !p.take("as") {
+		p.fail("write a name, and then either AS and a query, or a table's columns with their types; files are brought in with `braid load`")
 	}
 	if s.Query = p.rest(); len(columns) > 0 {
 		s.Query = fmt.Sprintf("SELECT * FROM (%s\n) AS %s(%s)", s.Query, sqltext.Name(s.Name), strings.Join(columns, ", "))
+	}
+}
+
+// columnType consumes what follows a column's name in a CREATE TABLE that has no query.
+func (p *parser) columnType() string {
+	words := p.words
+	if p.expression(); p.err != nil {
+		return ""
+	}
+	words = words[:len(words)-len(p.words)]
+	p.refuseConstraint(words)
+	if n := len(words) - 1; n > 0 && sqltext.Fold(words[n].text) == "null" { // as every column may be
+		words = words[:n]
+	}
+	return p.spanned(words)
+}
+
+var constraints = []string{"not", "primary", "unique", "check", "references", "foreign", "constraint", "default", "generated"}
+
+func (p *parser) refuseConstraint(words []word) {
+	if i := slices.IndexFunc(words, func(w word) bool { return slices.Contains(constraints, sqltext.Fold(w.text)) }); i >= 0 {
+		p.fail("columns have no constraints or defaults, so leave out %s and what belongs to it", strings.ToUpper(words[i].text))
 	}
 }
 

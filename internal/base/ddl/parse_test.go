@@ -19,7 +19,12 @@ var statements = map[string]string{
 	"SELECT 'create'":         "<nil>",
 	"CREATE INDEX i ON t (a)": "<nil>",
 
-	"CREATE TABLE t (a INTEGER)":                        "CREATE TABLE: write a name",
+	"CREATE TABLE t (a INTEGER, b)":                     "CREATE TABLE: write a name",
+	"CREATE TABLE t (a INTEGER) AS SELECT 1":            "CREATE TABLE: write a name",
+	"CREATE TABLE t (a INTEGER NOT NULL)":               "CREATE TABLE: columns have no constraints or defaults, so leave out NOT",
+	"CREATE TABLE t (a INTEGER, PRIMARY KEY (a))":       "CREATE TABLE: columns have no constraints or defaults, so leave out PRIMARY",
+	"CREATE TEMP VIEW s.v AS SELECT 1":                  "CREATE VIEW: a temporary view cannot be put in a schema",
+	"CREATE TEMP TABLE t (index DECIMAL(9, 2) NULL)":    `{CREATE {table pg_temp t SELECT CAST(NULL AS DECIMAL(9, 2)) AS "index" WHERE false`,
 	"CREATE TABLE t AS":                                 "CREATE TABLE: the statement ends too soon",
 	"CREATE VIEW v(a) AS SELECT 1), (SELECT 2":          `CREATE VIEW: syntax error at or near ")"`,
 	"CREATE MACRO f() AS 1) FROM (t":                    `CREATE MACRO: syntax error at or near ")"`,

@@ -110,7 +110,7 @@ var mention = regexp.MustCompile(`\$\{?([\pL\pN_]+)`)
 
 // namedIn finds one of the parameters in a quoted string or name.
 func namedIn(token string, values map[string]string) string {
-	if !quoted.MatchString(token) {
+	if k, _ := first(token); k != other || !strings.ContainsAny(token[:min(2, len(token))], `'"`) {
 		return ""
 	}
 	for _, m := range mention.FindAllStringSubmatch(token, -1) {

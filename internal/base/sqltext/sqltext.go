@@ -9,6 +9,8 @@ import (
 	"iter"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 type kind int
@@ -22,20 +24,16 @@ const (
 )
 
 var (
-	space     = regexp.MustCompile(`^\s+`)
-	quoted    = regexp.MustCompile(`^(?s:[eE]'(''|\\.|[^'\\])*'|'[^']*'|"[^"]*")`) // a doubled quote reads as two strings
-	opening   = regexp.MustCompile(`^([eE]?'|")`)
+	escaped   = regexp.MustCompile(`^(?s:[eE]'(''|\\.|[^'\\])*')`)
 	dollarTag = regexp.MustCompile(`^\$([\pL_][\pL\pN_]*)?\$`)
-	named     = regexp.MustCompile(`^\$[\pL\pN_]+`)
-	word      = regexp.MustCompile(`^[\pL_][\pL\pN_$]*`)
 	comments  = regexp.MustCompile(`/\*|\*/`)
 )
 
-// first gives the kind and the length of the text's first token.
+// first gives the kind and the length of the text's first token. A statement is read several times, and
+// a client may send one for each row, so the usual tokens are found without regular expressions.
 func first(text string) (kind, int) {
-	length := func(r *regexp.Regexp) int { return len(r.FindString(text)) }
-	switch {
-	case text[0] == ';':
+	switch char := text[0]; {
+	case char == ';':
 		return semicolon, 1
 	case strings.HasPrefix(text, "/*"):
 		return blockComment(text)
@@ -44,22 +42,49 @@ func first(text string) (kind, int) {
 			return blank, end
 		}
 		return blank, len(text)
-	case length(space) > 0:
-		return blank, length(space)
-	case length(quoted) > 0:
-		return other, length(quoted)
-	case length(opening) > 0:
-		return unclosed, len(text)
-	case length(dollarTag) > 0:
-		tag := dollarTag.FindString(text)
-		if body, _, closed := strings.Cut(text[len(tag):], tag); closed {
-			return other, len(body) + 2*len(tag)
+	case isSpace(rune(char)):
+		return blank, span(text, isSpace)
+	case char == '\'' || char == '"': // a doubled quote reads as two strings
+		if end := strings.IndexByte(text[1:], char); end >= 0 {
+			return other, end + 2
 		}
 		return unclosed, len(text)
-	case length(named) > 0:
-		return parameter, length(named)
+	case strings.HasPrefix(text, "e'") || strings.HasPrefix(text, "E'"):
+		if whole := escaped.FindString(text); whole != "" {
+			return other, len(whole)
+		}
+		return unclosed, len(text)
+	case char == '$':
+		return afterDollar(text)
 	}
-	return other, max(1, length(word))
+	if char, _ := utf8.DecodeRuneInString(text); char != '_' && !unicode.IsLetter(char) {
+		return other, 1
+	}
+	return other, span(text, func(char rune) bool { return char == '$' || isInName(char) })
+}
+
+func isSpace(char rune) bool {
+	return char == ' ' || char == '\n' || char == '\t' || char == '\r' || char == '\f'
+}
+
+func isInName(char rune) bool { return char == '_' || unicode.IsLetter(char) || unicode.IsNumber(char) }
+
+// span counts the leading bytes whose characters pass a test.
+func span(text string, test func(rune) bool) int {
+	return len(text) - len(strings.TrimLeftFunc(text, test))
+}
+
+func afterDollar(text string) (kind, int) {
+	end := 1 + span(text[1:], isInName)
+	if strings.HasPrefix(text[end:], "$") && dollarTag.MatchString(text[:end+1]) {
+		if body, _, closed := strings.Cut(text[end+1:], text[:end+1]); closed {
+			return other, len(body) + 2*(end+1)
+		}
+		return unclosed, len(text)
+	} else if end > 1 {
+		return parameter, end
+	}
+	return other, 1
 }
 
 func blockComment(text string) (kind, int) {

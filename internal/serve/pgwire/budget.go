@@ -32,7 +32,7 @@ func (s *session) account(ctx context.Context, more int) error {
 }
 
 func (s *session) keptBytes() int {
-	bytes := connectionBytes
+	bytes := connectionBytes + s.transaction.pending().size()
 	for name, st := range s.statements {
 		bytes += len(name) + st.size()
 		for _, c := range st.columns {

@@ -80,6 +80,9 @@ func parseCommand(sql string) (command, error) {
 	} else if on != nil {
 		return showGrants(*on), nil
 	}
+	if p.take("create index") {
+		return parseIndex(), nil
+	}
 	if commands[verb] == nil { // the planner refuses, by name, what is no query
 		return queryCommand(sql), nil
 	}
@@ -298,15 +301,21 @@ func parseDeallocate(p *parser) command {
 
 // parseDiscard and parseUnlisten are for pools, which clean a connection before they lend it again.
 func parseDiscard(p *parser) command {
-	if p.take("plans", "sequences", "temporary", "temp") {
+	if p.take("plans", "sequences") {
 		return does("DISCARD", nothing)
 	}
-	p.need("all")
-	return does("DISCARD ALL", func(s *session) error {
+	onlyTemporary := p.take("temporary", "temp")
+	if !onlyTemporary {
+		p.need("all")
+	}
+	return command{run: func(s *session, ctx context.Context) (*result, error) {
+		if dropTemporary(ctx, s); onlyTemporary {
+			return &result{tag: "DISCARD"}, nil
+		}
 		clear(s.statements)
 		s.change(false, func(settings) settings { return s.defaults })
-		return s.closeCursors()
-	})
+		return &result{tag: "DISCARD ALL"}, s.closeCursors()
+	}}
 }
 
 func parseUnlisten(p *parser) command {

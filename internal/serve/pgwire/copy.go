@@ -16,7 +16,7 @@ import (
 	"braid/internal/serve/pgwire/value"
 )
 
-// A copyFormat is the options of COPY ... TO STDOUT.
+// A copyFormat is the options of COPY.
 type copyFormat struct {
 	format                   string // text, csv or binary
 	header                   bool
@@ -31,13 +31,14 @@ func parseCopy(p *parser) command {
 	if p.take("binary") {
 		f.format = "binary"
 	}
-	source := p.copySource()
-	query := queryCommand(source)
-	if p.take("from") {
-		p.fail(unsupported, "COPY ... FROM is not supported; add rows with `braid load`, at the site where they are to lie")
-	}
-	if p.need("to"); !p.take("stdout") {
-		p.fail(unsupported, `COPY can write only TO STDOUT; use \copy in psql, or `+"`braid get`")
+	table, inside := p.copySource()
+	incoming := table != "" && p.take("from")
+	if incoming && !p.take("stdin") {
+		p.fail(unsupported, `COPY can read only FROM STDIN; use \copy in psql, or `+"`braid load`")
+	} else if !incoming {
+		if p.need("to"); !p.take("stdout") {
+			p.fail(unsupported, `COPY can write only TO STDOUT; use \copy in psql, or `+"`braid get`")
+		}
 	}
 	// The options are in brackets, with commas, or follow each other as before Postgres 9.
 	p.take("with")
@@ -55,6 +56,17 @@ func parseCopy(p *parser) command {
 		!isCSV && strings.ContainsAny(f.delimiter, `\.abcdefghijklmnopqrstuvwxyz0123456789`) {
 		p.fail(badSetting, "COPY needs one byte each for DELIMITER, QUOTE and ESCAPE, and a delimiter that cannot be taken for part of a value")
 	}
+	switch {
+	case incoming:
+		return copyInCommand(p, table, inside, f)
+	case table == "":
+		return copyOutCommand(inside, f)
+	}
+	return copyOutCommand("SELECT "+cmp.Or(inside, "*")+" FROM "+table, f)
+}
+
+func copyOutCommand(source string, f copyFormat) command {
+	query := queryCommand(source)
 	return command{query: query.query, run: func(s *session, ctx context.Context) (*result, error) {
 		told, err := s.descriptionFor(ctx, source, f)
 		if err != nil {
@@ -95,13 +107,12 @@ func (s *session) descriptionFor(ctx context.Context, query string, f copyFormat
 }
 
 // copySource reads a query in brackets, or a table and perhaps its columns.
-func (p *parser) copySource() string {
+func (p *parser) copySource() (_, inside string) {
 	var table strings.Builder
 	for !p.done() && p.words[0].text != "(" && !slices.Contains([]string{"to", "from"}, syntax.Fold(p.words[0].text)) {
 		table.WriteString(p.words[0].text)
 		p.words = p.words[1:]
 	}
-	inside := "*"
 	if opening := p.words; p.take("(") {
 		depth := 1
 		end := slices.IndexFunc(p.words, func(w word) bool {
@@ -110,14 +121,11 @@ func (p *parser) copySource() string {
 		})
 		if end < 0 {
 			p.fail(badSyntax, "COPY: a bracket is not closed")
-			return ""
+			return "", ""
 		}
 		inside, p.words = p.sql[opening[0].offset+1:p.words[end].offset], p.words[end+1:]
 	}
-	if table.Len() == 0 {
-		return inside
-	}
-	return "SELECT " + inside + " FROM " + table.String()
+	return table.String(), inside
 }
 
 func (p *parser) copyOption(f *copyFormat) {
@@ -153,7 +161,7 @@ func (p *parser) copyOption(f *copyFormat) {
 		}
 	case "encoding":
 		if _, _, err := parseSetting("client_encoding", argument()); err != nil {
-			p.fail(unsupported, "COPY writes only UTF8")
+			p.fail(unsupported, "COPY takes only UTF8")
 		}
 	default:
 		p.fail(unsupported, "COPY takes only the options FORMAT, HEADER, DELIMITER, NULL, QUOTE, ESCAPE, FORCE_QUOTE and ENCODING")
@@ -170,7 +178,7 @@ func (s *session) copyOut(ctx context.Context, rows *rows, f copyFormat) (int64,
 	if isBinary {
 		response.OverallFormat, response.ColumnFormatCodes = 1, slices.Repeat([]uint16{1}, len(rows.columns))
 		// A signature, no flags and no extension go with the first row. A count of -1 values ends the rows.
-		appendRow, head, tail = encoder.Row, "PGCOPY\n\xff\r\n\x00"+"\x00\x00\x00\x00"+"\x00\x00\x00\x00", "\xff\xff"
+		appendRow, head, tail = encoder.Row, binarySignature+"\x00\x00\x00\x00"+"\x00\x00\x00\x00", "\xff\xff"
 	}
 	w.send(response)
 	if f.header && !isBinary {

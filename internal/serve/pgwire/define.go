@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"braid/api"
@@ -29,6 +30,9 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 		return command{}, false, nil
 	}
 	sent := origin{sql: sql}
+	if statement.Verb == ddl.Create && statement.Kind == ddl.Table {
+		sql = withDuckColumnTypes(sql)
+	}
 	if sql, err = withDuckLiterals(sql); err != nil {
 		return command{}, true, err
 	}
@@ -39,7 +43,13 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 		runs, _ = withDuckLiterals(statement.Query) // it is a part of what has just passed
 	}
 	c := command{changes: statement.Tag(), sent: &sent, run: func(s *session, ctx context.Context) (*result, error) {
-		return s.define(ctx, statement.Tag(), sent, sql, runs)
+		st := step{statement, sent, sql, runs}
+		if err := mayChange(ctx, s, statement); err != nil {
+			return nil, err
+		} else if s.transaction != nil {
+			return hold(ctx, s, st)
+		}
+		return s.define(ctx, st)
 	}}
 	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
 		c.inner = runs
@@ -47,20 +57,64 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	return c, true, nil
 }
 
-// define carries out a statement that takes effect at once, and for good. So it is refused wherever
-// Postgres would promise to undo it, as Postgres itself refuses CREATE DATABASE there.
-func (s *session) define(ctx context.Context, tag string, sent origin, sql, query string) (*result, error) {
-	if s.transaction != nil {
-		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not roll it back; "+
-			"end the block, or turn on your driver's autocommit. For dbt, use the adapter dbt-braid", tag)
+// withDuckColumnTypes respells the types of CREATE TABLE t (column type, ...) that mean less in DuckDB than in Postgres.
+func withDuckColumnTypes(sql string) string {
+	words := castWords(sql)
+	if slices.ContainsFunc(words, func(w word) bool { return w.text == "as" }) {
+		return sql
+	}
+	var types []word
+	var forms []string
+	for i := slices.IndexFunc(words, func(w word) bool { return w.text == "(" }) + 1; i > 0 && i < len(words)-1; i++ {
+		if form := columnTypes[words[i].text]; form != "" && words[i-1].text != "(" && words[i-1].text != "," && words[i+1].text != "(" {
+			types, forms = append(types, words[i]), append(forms, form)
+		}
+	}
+	return replaceWords(sql, types, forms)
+}
+
+var columnTypes = map[string]string{"float": "DOUBLE", "jsonb": "JSON", "numeric": anyNumeric, "decimal": anyNumeric}
+
+// anyNumeric stands for Postgres's numeric of no stated width, which has all the places that its values have.
+const anyNumeric, placesOfAnyNumeric = "DECIMAL(38,9)", 9
+
+// parseIndex reads CREATE INDEX, which pandas sends for a frame's index. It changes no answer, so it is passed over.
+func parseIndex() command {
+	return does("CREATE INDEX", func(s *session) error {
+		s.wire.warn("no index was made, since braid reads tables by their partitions and statistics", "")
+		return nil
+	})
+}
+
+// A step is a statement that changes something.
+type step struct {
+	*ddl.Statement
+	sent origin
+	// sql has DuckDB's literals, and so has query, which is the part that it runs or stores, if any.
+	sql, query string
+}
+
+// mayChange refuses a statement that the session may not make, and gives the session its own schema if that needs one.
+func mayChange(ctx context.Context, s *session, statement *ddl.Statement) error {
+	if s.transaction != nil && s.transaction.failed {
+		return errorf(failedTransaction, "%s cannot run, since an earlier statement of this transaction has failed; roll it back", statement.Tag())
 	}
 	for _, guard := range []string{readOnlySetting, localReadOnlySetting} {
 		if s.settings[guard] == "on" {
-			return nil, errorf(readOnly, "%s cannot run while %s is on", tag, guard)
+			return errorf(readOnly, "%s cannot run while %s is on", statement.Tag(), guard)
 		}
 	}
+	if statement.Schema == ddl.Temporary && s.temporary == "" {
+		return createTemporary(ctx, s)
+	}
+	return nil
+}
+
+// define carries out a statement, which takes effect at once and for good.
+func (s *session) define(ctx context.Context, st step) (*result, error) {
+	sent, query := st.sent, st.query
 	s.defining = true
-	sql, err := s.withExactLiterals(ctx, sql, query)
+	sql, err := s.withExactLiterals(ctx, st.sql, query)
 	if s.defining = false; err != nil {
 		return nil, unlessSentBefore(ctx, s, err)
 	}
@@ -98,7 +152,7 @@ func isWrite(sql string) bool {
 
 func explainCommand(sql string) command {
 	return command{givesRows: true, inner: sql, run: func(s *session, ctx context.Context) (*result, error) {
-		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: s.settings.searchPath(), TimeZone: s.settings.zone()})
+		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: searchPath(s), TimeZone: s.settings.zone()})
 		if err != nil {
 			return nil, err
 		}

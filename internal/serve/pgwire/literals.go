@@ -41,7 +41,7 @@ func withDuckLiterals(sql string) (string, error) {
 		out.WriteString(sql[copied:words[0].offset] + literal)
 		copied = last.offset + len(last.text)
 	}
-	sql, err := withNumericWidths(out.String() + sql[copied:])
+	sql, err := withNumericWidths(withStrftime(out.String() + sql[copied:]))
 	return sqltext.KeepSpaces(sql), err
 }
 
@@ -140,6 +140,31 @@ func timeLiteral(p *parser) string {
 		return "(strptime(" + sqltext.Quote(text) + ", " + sqltext.Quote(timeFields.Replace(format)) + ")::" + typ + ")"
 	}
 	return ""
+}
+
+// withStrftime rewrites TO_CHAR(time, 'YYYY-MM-DD'), as Ibis and BI tools write it.
+func withStrftime(sql string) string {
+	if !strings.Contains(sqltext.Fold(sql), "to_char") {
+		return sql
+	}
+	forms, words := map[word]string{}, newParser(sql).words
+	var open []int
+	for i, w := range words {
+		if w.text == "(" {
+			open = append(open, i)
+		} else if last := len(open) - 1; w.text == ")" && last >= 0 {
+			name, format := words[max(0, open[last]-1)], unquoted(words[i-1].text)
+			if open = open[:last]; sqltext.Fold(name.text) == "to_char" && timeFormat.MatchString(format) && words[i-2].text == "," {
+				forms[name], forms[words[i-1]] = "strftime", sqltext.Quote(timeFields.Replace(format))
+			}
+		}
+	}
+	words = slices.DeleteFunc(words, func(w word) bool { return forms[w] == "" })
+	texts := make([]string, len(words))
+	for i, w := range words {
+		texts[i] = forms[w]
+	}
+	return replaceWords(sql, words, texts)
 }
 
 // text consumes a plain string, if one comes next.

@@ -8,9 +8,9 @@
 // answered on this node by package catalog. One that only selects, filters or limits a finished output
 // is read where that lies. Any other query is a job, in DuckDB's dialect,
 // whose output is dropped once it has been sent (query.go, rows.go). CREATE, DROP and
-// ALTER are jobs too (define.go). Package value converts parameters and results. There are no
-// transactions: BEGIN bounds the life of cursors and settings as it does in Postgres, but each
-// query pins its own input, and nothing can be changed between BEGIN and COMMIT.
+// ALTER are jobs too (define.go). Package value converts parameters and results. BEGIN bounds
+// the life of cursors and settings as it does in Postgres, but each query pins its own input. A transaction
+// may change one table: that waits on this node, and is one statement at COMMIT (change.go, upload.go).
 package pgwire
 
 import (
@@ -68,6 +68,8 @@ type server struct {
 	// pool is not the node's, so that results and the catalog never wait behind tasks.
 	pool     *kernel.Pool
 	sessions sync.Map // by the secret that cancels their query
+	// temporaries has the names of the sessions' own schemas.
+	temporaries sync.Map
 }
 
 // Serve answers Postgres clients until the context ends.
@@ -127,6 +129,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	defer session.client.Close()
+	defer dropTemporary(ctx, session)
 	secret := rand.Text()[:8] // 40 bits, in the key's two fields
 	session.process = binary.BigEndian.Uint32([]byte(secret))
 	s.sessions.Store(secret, session)

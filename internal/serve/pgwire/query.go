@@ -21,6 +21,9 @@ import (
 // exactQuery is withExactLiterals and then query. A session's first look at the catalog takes round trips. If that can only
 // refuse the query, for a string in one of its views, then the job runs meanwhile. No row is sent before both have ended.
 func (s *session) exactQuery(ctx context.Context, sql string) (*rows, error) {
+	if err := refuseStaleRead(ctx, s, sql); err != nil {
+		return nil, err
+	}
 	if !s.caughtUp && len(changeableStrings(sql)) == 0 && !mayLoseDigits(sql) {
 		if reads, err := s.inspect(ctx, sql); err == nil && reads.Source == catalog.Tables {
 			if rows, err := readBeforeCheck(ctx, s, sql); !errors.Is(err, client.ErrNeedsJob) {
@@ -179,7 +182,7 @@ func (s *session) checkToken(ctx context.Context) error {
 
 // localQuery gathers what package catalog needs to run or describe a query. The caller releases s.listing.
 func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Reads) (catalog.Query, error) {
-	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
+	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone(), SearchPath: searchPath(s)}
 	if reads.Source == catalog.Nothing {
 		return q, nil
 	}
@@ -194,6 +197,9 @@ func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Read
 	}
 	q, err := WithRelations(ctx, s.client, q, reads.Source, !s.caughtUp)
 	s.caughtUp = s.caughtUp || err == nil
+	if reads.Source == catalog.Catalog {
+		q.Relations = s.transaction.pending().shown(withoutOthersTemporary(s, q.Relations))
+	}
 	return q, err
 }
 
@@ -216,17 +222,24 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 
 // finishJob runs a job with the session's settings, and passes on its warnings.
 func (s *session) finishJob(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
-	req.AllowPartial, req.TimeZone, req.SearchPath = s.settings[partialSetting] == "on", s.settings.zone(), s.settings.searchPath()
+	req.AllowPartial, req.TimeZone, req.SearchPath = s.settings[partialSetting] == "on", s.settings.zone(), searchPath(s)
 	s.words.Release() // the job may wait for hours
 	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {
 		return nil, err
 	}
-	if job.State != api.State_FINISHED {
-		return nil, errorf(badData, "job %s is %s: %s", job.Id, job.State.Word(), job.Reason)
+	if err := failureOf(job); err != nil {
+		return nil, err
 	}
 	s.wire.warnOf(job.Caveats())
 	return job, nil
+}
+
+func failureOf(ended *api.Job) error {
+	if ended.State != api.State_FINISHED {
+		return errorf(badData, "job %s is %s: %s", ended.Id, ended.State.Word(), ended.Reason)
+	}
+	return nil
 }
 
 // askCluster has the cluster answer a query, with no job if it only reads a finished output.
@@ -243,7 +256,7 @@ func (s *session) askCluster(ctx context.Context, sql string) (*rows, error) {
 
 func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {
 	connected, stop := s.wire.whileConnected(ctx)
-	parts, err := spooling(s).Query(connected, &api.SubmitRequest{Sql: sql, TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()})
+	parts, err := spooling(s).Query(connected, &api.SubmitRequest{Sql: sql, TimeZone: s.settings.zone(), SearchPath: searchPath(s)})
 	if stop(); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ type session struct {
 	client      *client.Client
 	token, user string
 	process     uint32
+	temporary   string // its own schema, once it has one
 	decoder     value.Decoder
 
 	statements map[string]*statement
@@ -67,6 +68,7 @@ func (s *session) run(ctx context.Context) error {
 			err = s.ready()
 		case *pgproto3.Flush:
 			err = s.wire.flush()
+		case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail: // pgx sends these before it learns that its COPY is refused
 		default:
 			err = s.answer(ctx, message)
 		}
@@ -85,6 +87,9 @@ func (s *session) answer(ctx context.Context, message pgproto3.FrontendMessage) 
 	if err := s.obey(ctx, message); err != nil {
 		if errors.Is(context.Cause(ctx), client.ErrLeaving) { // the statement may go on, so the client must see a lost connection and not a failure
 			return err
+		}
+		if s.transaction != nil {
+			s.transaction.failed = true
 		}
 		response := errorResponse(err)
 		if response.Code == unavailable {
@@ -188,11 +193,11 @@ func (s *session) simple(ctx context.Context, sql string) error {
 		if err := cmp.Or(s.wire.flushIfFull(), s.timed(ctx, awaitRoom)); err != nil {
 			return err
 		}
-		c, err := parseCommand(text)
+		c, err := parseIn(s.transaction, text)
 		if err != nil {
 			return err
 		}
-		if c.changes != "" && i < len(statements)-1 { // in Postgres, an error in a later one would undo it
+		if c.changes != "" && s.transaction == nil && i < len(statements)-1 { // in Postgres, an error in a later one would undo it
 			return errorf(inTransaction, "%s must be the last statement of its message, since braid could not roll it back; send it by itself", c.changes)
 		}
 		p := &portal{command: c}

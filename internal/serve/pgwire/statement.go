@@ -178,35 +178,49 @@ func (s *session) checkColumns(ctx context.Context, st *statement, c command, ru
 // infer settles the types of a statement's parameters, and gives the columns of the query in it, if it has one.
 func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.Column, error) {
 	query := cmp.Or(c.query, c.inner)
+	if held := s.transaction.pending(); held != nil && c.inner != "" { // the cluster may not know its table yet
+		query = cmp.Or(held.asQuery(c.inner), query)
+	}
 	if query == "" {
 		st.inferred = slices.Repeat([]uint32{pgtype.TextOID}, len(st.declared))
 		return nil, nil
 	}
-	reads, err := s.inspect(ctx, query)
-	if err != nil {
-		return nil, err
-	}
-	defer s.listing.Release()
 	if st.inferred == nil && slices.Contains(st.declared, 0) { // values will be written in the types that it finds, and no job checks those
 		s.caughtUp = false
 	}
-	q, err := s.localQuery(ctx, query, reads)
-	if err != nil {
-		return nil, err
-	}
-	d, err := catalog.Describe(ctx, s.pool, q, st.declared)
-	if reads.Source == catalog.Nothing && mayCallMacro(err) {
-		if q, err = s.localQuery(ctx, query, catalog.Reads{Source: catalog.Tables}); err == nil {
-			d, err = catalog.Describe(ctx, s.pool, q, st.declared)
-		}
-	}
+	d, err := describe(ctx, s, query, st.declared)
 	if err == nil && st.inferred == nil { // the client may go on sending values of the types that it was first told
 		st.inferred, st.needed, st.openToLists = d.Parameters, d.Needed, d.OpenToLists
-		if reads.Source == catalog.Tables {
+		if d.source == catalog.Tables {
 			st.overTables = query
 		}
 	}
 	return value.Columns(d.Columns), err
+}
+
+type description struct {
+	catalog.Description
+	source    catalog.Source
+	relations []catalog.Relation
+}
+
+func describe(ctx context.Context, s *session, query string, declared []uint32) (description, error) {
+	reads, err := s.inspect(ctx, query)
+	if err != nil {
+		return description{}, err
+	}
+	defer s.listing.Release()
+	q, err := s.localQuery(ctx, query, reads)
+	if err != nil {
+		return description{}, err
+	}
+	d, err := catalog.Describe(ctx, s.pool, q, declared)
+	if reads.Source == catalog.Nothing && mayCallMacro(err) {
+		if q, err = s.localQuery(ctx, query, catalog.Reads{Source: catalog.Tables}); err == nil {
+			d, err = catalog.Describe(ctx, s.pool, q, declared)
+		}
+	}
+	return description{d, reads.Source, q.Relations}, err
 }
 
 func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
@@ -217,8 +231,10 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 	if len(m.Parameters) != len(st.declared) {
 		return errorf(protocolError, "the statement has %d parameters, and %d values were given", len(st.declared), len(m.Parameters))
 	}
-	if err := checkParameters(ctx, s, st, false); err != nil {
-		return err
+	if held := s.transaction.pending(); held == nil || held.rows.count == 0 { // a later row is cast to the types that the first one found
+		if err := checkParameters(ctx, s, st, false); err != nil {
+			return err
+		}
 	}
 	for i, given := range m.Parameters {
 		if st.kind(i).Element == nil && given != nil && (isBinary(m.ParameterFormatCodes, i) || value.NeedsType(given)) {
@@ -242,10 +258,10 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 		return err
 	}
 	p := &portal{statement: st, formats: slices.Clone(m.ResultFormatCodes)}
-	if p.command, err = parseCommand(sql); err != nil {
+	if p.command, err = parseIn(s.transaction, sql); err != nil {
 		return err
 	}
-	if p.changes != "" {
+	if p.sent != nil {
 		*p.sent = origin{asSent(s, st, m), valueTypes(st, m)}
 	}
 	if err := s.addPortal(ctx, m.DestinationPortal, p); err != nil {

@@ -1,14 +1,31 @@
 package pgwire
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
-// A transaction is what is left of one in which nothing can be written (see define). It bounds the life
-// of cursors, and undoes settings. It gives no snapshot, so isolation that needs one is refused.
-type transaction struct{ savepoints []savepoint }
+// A transaction bounds the life of cursors, undoes settings, and holds one change until it ends.
+// It gives no snapshot, so isolation that needs one is refused.
+type transaction struct {
+	savepoints []savepoint
+	change     *change
+	// failed says that a statement has, so nothing may be committed. Unlike in Postgres, queries go on.
+	failed bool
+}
+
+// pending is nil outside a transaction too.
+func (t *transaction) pending() *change {
+	if t == nil {
+		return nil
+	}
+	return t.change
+}
 
 type savepoint struct {
 	name              string
 	settings, lasting settings
+	steps             int // of the change
 }
 
 // maxSavepoints bounds a client that never releases them.
@@ -31,10 +48,13 @@ func (s *session) settle(keep bool) {
 
 func parseBegin(p *parser) command {
 	p.take("work", "transaction")
-	p.transactionModes() // nothing can be written in it either way
+	readOnly := p.transactionModes()
 	return does("BEGIN", func(s *session) error {
 		if s.transaction == nil {
 			s.transaction = new(transaction)
+		}
+		if readOnly != "" {
+			return s.set(localReadOnlySetting, readOnly, true)
 		}
 		return nil
 	})
@@ -68,24 +88,37 @@ func parseModes(p *parser, setting string, local bool) command {
 
 func parseCommit(p *parser) command {
 	p.take("work", "transaction")
-	return does("COMMIT", func(s *session) error { return s.end(true) })
+	return command{run: func(s *session, ctx context.Context) (_ *result, err error) {
+		if held := s.transaction.pending(); held != nil && s.transaction.failed {
+			err = errorf(failedTransaction, "the transaction has been rolled back, since one of its statements failed")
+		} else if held != nil {
+			err = held.commit(ctx, s)
+		}
+		s.end(err == nil)
+		return &result{tag: "COMMIT"}, err
+	}}
 }
 
 func parseRollback(p *parser) command {
 	if p.take("work", "transaction"); !p.take("to savepoint", "to") {
-		return does("ROLLBACK", func(s *session) error { return s.end(false) })
+		return does("ROLLBACK", func(s *session) error { s.end(false); return nil })
 	}
-	return atSavepoint("ROLLBACK", p.next(), func(s *session, t *transaction, i int) {
-		s.settings, s.lasting, t.savepoints = t.savepoints[i].settings, t.savepoints[i].lasting, t.savepoints[:i+1]
+	return atSavepoint("ROLLBACK", p.next(), func(s *session, t *transaction, i int) error {
+		if t.savepoints[i].steps == 0 {
+			t.change = nil
+		} else if t.savepoints[i].steps != t.change.tried() {
+			return errorf(unsupported, "braid cannot undo a part of a transaction's change; roll back all of it")
+		}
+		s.settings, s.lasting, t.savepoints, t.failed = t.savepoints[i].settings, t.savepoints[i].lasting, t.savepoints[:i+1], false
+		return nil
 	})
 }
 
-func (s *session) end(commit bool) error {
+func (s *session) end(commit bool) {
 	if s.settle(commit); s.transaction != nil {
 		s.transaction = nil
 		s.closePortals(func(p *portal) bool { return p.givesRows && !p.hold })
 	}
-	return nil
 }
 
 func parseSavepoint(p *parser) command {
@@ -97,7 +130,7 @@ func parseSavepoint(p *parser) command {
 		case len(t.savepoints) >= maxSavepoints || len(name) > maxSetting:
 			return errorf(overLimit, "a transaction may have %d savepoints, with names of %d bytes", maxSavepoints, maxSetting)
 		default:
-			t.savepoints = append(t.savepoints, savepoint{name, s.settings, s.lasting})
+			t.savepoints = append(t.savepoints, savepoint{name, s.settings, s.lasting, t.change.tried()})
 			return nil
 		}
 	})
@@ -105,17 +138,19 @@ func parseSavepoint(p *parser) command {
 
 func parseRelease(p *parser) command {
 	p.take("savepoint")
-	return atSavepoint("RELEASE", p.next(), func(_ *session, t *transaction, i int) { t.savepoints = t.savepoints[:i] })
+	return atSavepoint("RELEASE", p.next(), func(_ *session, t *transaction, i int) error {
+		t.savepoints = t.savepoints[:i]
+		return nil
+	})
 }
 
 // atSavepoint makes a command that acts on the latest savepoint of a name.
-func atSavepoint(tag, name string, act func(*session, *transaction, int)) command {
+func atSavepoint(tag, name string, act func(*session, *transaction, int) error) command {
 	return does(tag, func(s *session) error {
 		if t := s.transaction; t != nil {
 			for i, m := range slices.Backward(t.savepoints) {
 				if m.name == name {
-					act(s, t, i)
-					return nil
+					return act(s, t, i)
 				}
 			}
 		}

@@ -41,8 +41,9 @@ func testWritesInPgx(t *testing.T, c *labtest.Cluster) {
 	}
 
 	exec("BEGIN", "BEGIN")
-	_, err := conn.Exec(ctx, "INSERT INTO writes.t (k) VALUES (1)")
-	wantError(t, err, "25001", "INSERT cannot run inside a transaction block")
+	exec("INSERT 0 1", "INSERT INTO writes.t (k) VALUES (1)")
+	_, err := conn.Exec(ctx, "UPDATE writes.t SET k = 2")
+	wantError(t, err, "25001", "UPDATE cannot run inside a transaction block")
 	exec("ROLLBACK", "ROLLBACK")
 	_, err = conn.Exec(ctx, "INSERT INTO writes.t (k) VALUES (1); SELECT error('later')")
 	wantError(t, err, "25001", "must be the last statement")

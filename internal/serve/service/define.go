@@ -59,6 +59,13 @@ func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 	if d.spec.Name != "" {
 		return j, refuseNamed(d.Tag())
 	}
+	if d.Schema == ddl.Temporary {
+		own := slices.IndexFunc(d.spec.SearchPath, ddl.IsTemporary)
+		if own < 0 {
+			return j, refuse("%s: only a Postgres connection has temporary tables and views; leave out TEMP, and drop it afterwards", d.Tag())
+		}
+		d.Schema = d.spec.SearchPath[own]
+	}
 	if d.Access != nil {
 		return d.grant(ctx)
 	}
@@ -184,6 +191,7 @@ func checkNewName(kind ddl.Kind, name string) error {
 	switch folded := syntax.Fold(name); {
 	case strings.Contains(name, "."):
 		return refuse("%q cannot name a %s, since a dot comes between a schema and a name", name, kind)
+	case kind == ddl.Schema && ddl.IsTemporary(name):
 	case strings.HasPrefix(folded, "pg_"), isJobID(folded), kind == ddl.Schema && reserved[folded], kind == ddl.Macro && strings.HasPrefix(folded, "braid_"):
 		return refuse("the name %s is reserved; give the %s another", name, kind)
 	}
@@ -193,7 +201,7 @@ func checkNewName(kind ddl.Kind, name string) error {
 // home finds the schema in which something is to be created.
 func (d *definer) home(ctx context.Context) (ledger.Use, error) {
 	var keys []ddl.Key
-	for _, schema := range d.schemas(d.spec.SearchPath) {
+	for _, schema := range d.schemas(slices.DeleteFunc(slices.Clone(d.spec.SearchPath), ddl.IsTemporary)) {
 		keys = append(keys, ddl.KeyOf(ddl.Schema, schema, ""))
 	}
 	if len(keys) == 0 {

@@ -119,7 +119,7 @@ CREATE MACRO pg.current_setting(name, missing_ok := false) AS
 CREATE MACRO pg.set_config(name, setting, is_local) AS setting::VARCHAR;
 CREATE MACRO pg.version() AS 'PostgreSQL ' || given.setting('server_version') || ' (braid)';
 CREATE MACRO pg.pg_is_in_recovery() AS false;
-CREATE MACRO pg.pg_my_temp_schema() AS 0::UINTEGER;
+CREATE MACRO pg.pg_my_temp_schema() AS coalesce(getvariable('temporary')::UINTEGER, 0::UINTEGER);
 CREATE MACRO pg.pg_advisory_unlock_all() AS ''; -- there is no way to take such a lock
 CREATE MACRO pg.pg_encoding_to_char(encoding) AS CASE encoding WHEN 6 THEN 'UTF8' END;
 CREATE MACRO pg.pg_get_keywords() AS TABLE SELECT keyword_name AS word, keyword_category AS catdesc FROM duckdb_keywords();
@@ -131,7 +131,7 @@ CREATE TABLE given.entries (entry_kind VARCHAR, entry_key VARCHAR, entry_value V
 -- The key has a SELECT of its own: in a WHERE, one that holds another lookup makes DuckDB try every pair.
 CREATE MACRO given.look(kind, key) AS
     (SELECT entry_value FROM (SELECT key::VARCHAR AS entry_key) JOIN given.entries USING (entry_key) WHERE entry_kind = kind);
-CREATE MACRO given.plain(name) AS regexp_replace(lower(replace(name::VARCHAR, '"', '')), '^braid\.|\(.*\)', '', 'g');
+CREATE MACRO given.plain(name) AS regexp_replace(lower(replace(replace(name::VARCHAR, '" . "', '.'), '"', '')), '^braid\.|\(.*\)', '', 'g');
 CREATE MACRO given.number(kind, name) AS coalesce(TRY_CAST(name AS UINTEGER), given.look(kind, given.plain(name))::UINTEGER);
 CREATE MACRO given.need(kind, name, what) AS
     CASE WHEN name IS NOT NULL THEN coalesce(given.number(kind, name), error(what || ' "' || name || '" does not exist')) END;
@@ -203,7 +203,8 @@ CREATE VIEW pg.pg_views AS SELECT nspname AS schemaname, relname AS viewname, pg
     FROM given.classes WHERE relkind = 'v';
 CREATE VIEW info.schemata AS SELECT 'braid' AS catalog_name, nspname AS schema_name, pg.pg_get_userbyid(nspowner) AS schema_owner FROM pg.pg_namespace;
 CREATE VIEW info.tables AS SELECT 'braid' AS table_catalog, nspname AS table_schema, relname AS table_name,
-    if(relkind = 'v', 'VIEW', 'BASE TABLE') AS table_type, 'NO' AS is_insertable_into, 'NO' AS is_typed FROM given.classes;
+    CASE WHEN relkind = 'v' THEN 'VIEW' WHEN starts_with(nspname, 'pg_temp_') THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END AS table_type,
+    'NO' AS is_insertable_into, 'NO' AS is_typed FROM given.classes;
 CREATE VIEW info.views AS SELECT 'braid' AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition FROM pg.pg_views;
 CREATE VIEW info.columns AS SELECT 'braid' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
     attnum::INTEGER AS ordinal_position, NULL::VARCHAR AS column_default, 'YES' AS is_nullable, if(attndims > 0, 'ARRAY', pg.regtype_name(atttypid)) AS data_type,

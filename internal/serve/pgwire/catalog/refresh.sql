@@ -21,7 +21,10 @@ INSERT INTO pg.pg_namespace (oid, nspname, nspowner)
     VALUES (11, 'pg_catalog', 10), (2200, 'public', 10), (13000, 'information_schema', 10)
     UNION ALL SELECT r.oid, r."Schema", coalesce(o.oid, 10) FROM given.relations r LEFT JOIN given.owners o ON o.name = r.owner WHERE kind = 'schema';
 SET VARIABLE searched = (SELECT list(nspname ORDER BY place)
-    FROM (SELECT nspname, list_position(getvariable('search_path'), lower(nspname)) AS place FROM pg.pg_namespace) WHERE place IS NOT NULL);
+    FROM (SELECT nspname, list_position(getvariable('search_path'), lower(nspname)) AS place FROM pg.pg_namespace)
+    WHERE place IS NOT NULL AND NOT starts_with(nspname, 'pg_temp_'));
+SET VARIABLE "temporary" = (SELECT min(oid) FROM pg.pg_namespace
+    WHERE starts_with(nspname, 'pg_temp_') AND list_contains(getvariable('search_path'), nspname));
 INSERT INTO given.macros SELECT r.oid, r.name, n.oid, o.oid
     FROM given.relations r JOIN pg.pg_namespace n ON n.nspname = r."Schema" JOIN given.owners o ON o.name = r.owner WHERE kind = 'macro';
 INSERT INTO pg.pg_class (oid, relname, relnamespace, relowner, relam, relpages, reltuples, relkind, relnatts, relacl, reloptions)

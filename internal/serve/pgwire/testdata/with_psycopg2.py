@@ -39,6 +39,6 @@ with conn.cursor("server_side", withhold=True) as held:
 out = io.StringIO()
 cursor.copy_to(out, "every_type", sep="|", null="-", columns=["note", "raw"])
 same(sorted(out.getvalue().splitlines()), ["-|-", "it's|\\\\x00ff"])
-with raises(psycopg2.NotSupportedError, "braid load"):
+with raises(psycopg2.errors.UndefinedTable, "braid load"):
     cursor.copy_from(io.StringIO("x\n"), "crates")
 print("ok")
