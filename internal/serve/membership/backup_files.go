@@ -17,7 +17,7 @@ import (
 // backupClaims has one claim for all the files that a backup holds, or none if no backup holds any. The ledger has
 // forgotten which those are, so it goes by the node's own list, and a node that is down cannot be checked.
 func backupClaims(ctx context.Context, d *Manager, p parting) ([]claim, error) {
-	_, holding, err := ledger.BackupsOf(d.Ledger).Newest(ctx)
+	_, holding, err := ledger.BackupsOf(p.book).Newest(ctx)
 	if err != nil || !holding || p.down {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func backupClaims(ctx context.Context, d *Manager, p parting) ([]claim, error) {
 func checkHeld(ctx context.Context, d *Manager, p parting, owner piece.Owner) (readers []string, holds bool) {
 	asking, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	fate, err := d.Ledger.Fate(asking, owner)
+	fate, err := p.book.Fate(asking, owner)
 	if errors.Is(err, core.ErrNotFound) { // its manifest was replaced or dropped just then
 		fate, err = d.Ledger.Fate(asking, owner)
 	}

@@ -50,7 +50,7 @@ func TestANodeDoesNotLeaveWithTheLastSoundCopyOfWhatOnlyABackupNames(t *testing.
 		})
 	}
 
-	claims, err := backupClaims(ctx, &Manager{Config: Config{Mesh: c.Mesh("a/0"), Ledger: book}}, parting{node: "a/1", staying: witnesses{"a/0": 1}})
+	claims, err := backupClaims(ctx, &Manager{Config: Config{Mesh: c.Mesh("a/0"), Ledger: book}}, parting{node: "a/1", book: book, staying: witnesses{"a/0": 1}})
 	must(err)
 	if _, holds := claims[0].check(ctx); !holds {
 		t.Fatal("a sound copy was not enough")

@@ -36,6 +36,8 @@ type parting struct {
 	node    piece.Node
 	down    bool
 	staying witnesses
+	// book is that of a glimpse, so reading a thousand loads' records costs no round of consensus.
+	book *ledger.Ledger
 }
 
 // prove answers whether this node's site has been seen to do without a node.
@@ -44,19 +46,19 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	if q.Name.isSite() || q.Name.site() != here {
 		return nil, fmt.Errorf("%s is not a node of site %s", q.Name, here)
 	}
-	p, err := d.partingOf(ctx, piece.Node(q.Name))
-	if err != nil {
-		return nil, err
-	}
 	ofLog, tails, err := d.log.spare(ctx, *q)
 	if err != nil {
 		return nil, err
 	}
-	loads, err := d.Ledger.LoadsKeptHere(ctx, tails)
+	p, err := d.partingOf(ctx, piece.Node(q.Name)) // afterwards, so that its ledger has every load that had left the tails
 	if err != nil {
 		return nil, err
 	}
-	outputs, err := d.Ledger.Copies().AllKept(ctx)
+	loads, err := p.book.LoadsKeptHere(ctx, tails)
+	if err != nil {
+		return nil, err
+	}
+	outputs, err := p.book.Copies().AllKept(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +81,7 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 
 func (d *Manager) partingOf(ctx context.Context, node piece.Node) (parting, error) {
 	// The mesh may not have heard of another drain. Each is in the ledger before it has anything read, so of two at once one sees the other.
-	statusChanges, err := d.statusChanges.All(ctx)
+	g, err := glimpseOf(ctx, d.Ledger)
 	if err != nil {
 		return parting{}, err
 	}
@@ -87,9 +89,9 @@ func (d *Manager) partingOf(ctx context.Context, node piece.Node) (parting, erro
 	if err != nil {
 		return parting{}, err
 	}
-	p := parting{node: node, staying: witnesses{}}
+	p := parting{node: node, book: g.book, staying: witnesses{}}
 	for other, session := range view.Sessions {
-		if other != node && statusChanges[string(other)].Standing == mesh.Serving {
+		if other != node && g.statusChanges[string(other)].Standing == mesh.Serving {
 			p.staying[string(other)] = session
 		}
 	}
@@ -110,7 +112,11 @@ func (d *Manager) checkLoad(ctx context.Context, p parting, load ledger.KeptLoad
 	asking, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var files []piece.Hash
-	fate, err := d.Ledger.Fate(asking, load.ID)
+	book := p.book
+	if load.Open { // it may have left the site's log since, for a ledger that is newer than the book
+		book = d.Ledger
+	}
+	fate, err := book.Fate(asking, load.ID)
 	need, open := p.copies(load.ID), load.Open && err == nil && fate.Life < ledger.Kept
 	if open { // its copies are still being made, and its commit counts none on this node
 		need = 0
@@ -138,7 +144,7 @@ func (p parting) copies(owner piece.Owner) int {
 func (d *Manager) checkOutput(ctx context.Context, p parting, j ledger.Job) (readers []string, holds bool) {
 	asking, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	all, err := d.Ledger.Copies().Contents(asking, j)
+	all, err := p.book.Copies().Contents(asking, j)
 	if err != nil {
 		return nil, false
 	}

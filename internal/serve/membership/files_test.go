@@ -47,7 +47,7 @@ func TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists(t *testing.T) {
 					return &holders, nil
 				})
 			}
-			d, p := &Manager{Config: Config{Mesh: c.Mesh("a/0"), Ledger: book}}, parting{node: "a/1", staying: witnesses{"a/0": 1}}
+			d, p := &Manager{Config: Config{Mesh: c.Mesh("a/0"), Ledger: book}}, parting{node: "a/1", book: book, staying: witnesses{"a/0": 1}}
 			tails, err := book.Log.Tails(ctx)
 			must(err)
 			loads, err := book.LoadsKeptHere(ctx, tails)

@@ -13,6 +13,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -28,27 +29,56 @@ func (n Name) covers(node piece.Node) bool { return n == Name(node) || n == Name
 // A statusChange is the ledger's record of a name's standing.
 type statusChange = core.StatusChange
 
-// lastStatusChange is the later of the ledger's and the mesh's, which both then have. It is zero for a name that has none.
-func lastStatusChange(ctx context.Context, d *Manager, name Name) (statusChange, error) {
-	if err := reconcile(ctx, d); err != nil {
-		return statusChange{}, err
+// A glimpse is the ledger as of one read at its leader, which takes a round of consensus. Reads from its book take none, and
+// see at least that much. So one that must follow something else, such as a question to a site, needs a new glimpse.
+type glimpse struct {
+	book          *ledger.Ledger
+	statusChanges map[string]statusChange
+}
+
+func glimpseOf(ctx context.Context, l *ledger.Ledger) (g glimpse, err error) {
+	if g.book, err = ledger.CaughtUp(ctx, l); err == nil {
+		g.statusChanges, err = core.NewCollection[statusChange](&g.book.Core, core.StatusChangeCollection).All(ctx)
 	}
-	all, err := d.statusChanges.All(ctx)
-	return all[string(name)], err
+	return g, err
+}
+
+// reconciled gives a glimpse with the later of the ledger's and the mesh's status changes, which both then have.
+func reconciled(ctx context.Context, d *Manager) (glimpse, error) {
+	g, err := glimpseOf(ctx, d.Ledger)
+	if err != nil {
+		return g, err
+	}
+	merged, due, err := tabledb.PeekMembership(ctx, &g.book.TableDB, inMesh(d))
+	if err != nil {
+		return g, err
+	} else if !due && !slices.ContainsFunc(merged.StatusChanges, func(c mesh.StatusChange) bool { return c != g.statusChanges[c.Name].StatusChange }) {
+		enact(d, merged)
+		return g, nil
+	} else if err := reconcile(ctx, d); err != nil {
+		return g, err
+	}
+	return glimpseOf(ctx, d.Ledger)
+}
+
+// lastStatusChange is zero for a name that has none.
+func lastStatusChange(ctx context.Context, d *Manager, name Name) (statusChange, error) {
+	g, err := reconciled(ctx, d)
+	return g.statusChanges[string(name)], err
 }
 
 // Drain starts to move everything off a node or a site. A site's input moves
 // only if it is given an heir. Drain returns what still stands in the way of
 // removal, so call Obstacles until that is nothing.
 func (d *Manager) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles []string, err error) {
-	last, err := lastStatusChange(ctx, d, name)
+	g, err := reconciled(ctx, d)
 	if err != nil {
 		return nil, err
 	}
 	if d.Mesh.Standing(piece.Node(name)) == mesh.Removed {
 		return nil, d.checkNotForced(ctx, name)
 	}
-	if last.Standing != mesh.Draining || heir != "" && heir != last.Heir {
+	if last := g.statusChanges[string(name)]; last.Standing != mesh.Draining || heir != "" && heir != last.Heir {
 		if heir != "" && (!name.isSite() || !slices.Contains(d.otherSites(name.site()), heir)) {
 			return nil, refuse("only a site can have an heir, which must be one of %v", d.otherSites(name.site()))
 		}
@@ -56,29 +86,36 @@ func (d *Manager) Drain(ctx context.Context, name Name, heir piece.Site) (obstac
 			return nil, err
 		}
 		if name.isSite() {
-			if err := checkRegions(ctx, d.Ledger, departure{name.site(), d.otherSites(name.site())}, heir); err != nil {
+			if err := checkRegions(ctx, g.book, departure{name.site(), d.otherSites(name.site())}, heir); err != nil {
 				return nil, err
 			}
 		}
 		if err := d.statusChange(ctx, name, mesh.Draining, heir, anyStatusChange); err != nil {
 			return nil, err
 		}
+		return d.Obstacles(ctx, name)
 	}
-	return d.Obstacles(ctx, name)
+	return obstaclesOfDrain(ctx, d, g, name)
 }
 
 // Obstacles says what stands in the way of removing a draining node or site. It fails if the drain has been undone, and never begins one.
 func (d *Manager) Obstacles(ctx context.Context, name Name) ([]string, error) {
-	drained, err := lastStatusChange(ctx, d, name)
-	switch {
-	case err != nil:
+	g, err := reconciled(ctx, d)
+	if err != nil {
 		return nil, err
+	}
+	return obstaclesOfDrain(ctx, d, g, name)
+}
+
+func obstaclesOfDrain(ctx context.Context, d *Manager, g glimpse, name Name) ([]string, error) {
+	drained := g.statusChanges[string(name)]
+	switch {
 	case drained.Standing == mesh.Removed, d.Mesh.Standing(piece.Node(name)) == mesh.Removed:
 		return nil, d.checkNotForced(ctx, name)
 	case drained.Standing == mesh.Serving:
 		return nil, refuse("the drain of %s was undone, and it is back in service; to begin another, run `braid drain %[1]s` again", name)
 	}
-	found, unread, err := d.obstacles(ctx, inquiry{Name: name, StatusChange: drained.Count})
+	found, unread, err := d.obstacles(ctx, g, inquiry{Name: name, StatusChange: drained.Count})
 	if len(found)+len(unread) == 0 && err == nil { // as it also seems after a removal by force meanwhile
 		err = d.checkNotForced(ctx, name)
 	}
@@ -87,18 +124,15 @@ func (d *Manager) Obstacles(ctx context.Context, name Name) ([]string, error) {
 
 // checkNotForced keeps a node or a site that was given up from passing for drained.
 func (d *Manager) checkNotForced(ctx context.Context, name Name) error {
-	for _, name := range slices.Compact([]string{string(name), string(name.site())}) {
-		last, err := d.statusChanges.Get(ctx, name)
-		switch {
-		case err != nil && !errors.Is(err, core.ErrNotFound):
-			return err
-		case last.Forced:
+	all, err := d.statusChanges.All(ctx)
+	for _, name := range []string{string(name), string(name.site())} {
+		if all[name].Forced {
 			return refuse("%s has been removed with --force, so whatever had not been moved off it is lost; see `braid tables` and `braid doctor`", name)
-		case last.Standing == mesh.Removed:
-			return nil
+		} else if all[name].Standing == mesh.Removed {
+			break
 		}
 	}
-	return nil
+	return err
 }
 
 // otherSites lists the sites in service, but for one.
@@ -146,7 +180,11 @@ func (d *Manager) Remove(ctx context.Context, name Name, force bool) error {
 		if since.gain, err = d.Ledger.LastGain(ctx, string(name)); err != nil {
 			return err
 		}
-		switch found, unread, err := d.obstacles(ctx, inquiry{name, since.statusChange, true}); {
+		g, err := glimpseOf(ctx, d.Ledger) // which has all that the name had gained by then
+		if err != nil {
+			return err
+		}
+		switch found, unread, err := d.obstacles(ctx, g, inquiry{name, since.statusChange, true}); {
 		case err != nil:
 			return err
 		case len(found) > 0:

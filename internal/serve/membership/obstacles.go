@@ -25,20 +25,21 @@ func (n *notes) addIf(due bool, format string, args ...any) {
 
 // obstacles says why removing a draining node or site would cost something. Apart
 // from that, it says what has yet to be read back, which passes by itself.
-func (d *Manager) obstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
+func (d *Manager) obstacles(ctx context.Context, g glimpse, q inquiry) (found, unread notes, err error) {
 	name := q.Name
-	if found, err = d.signerObstacles(ctx, name); err != nil {
+	if found, err = d.signerObstacles(ctx, g, name); err != nil {
 		return nil, nil, err
 	}
 	seats := d.Seats(ctx)
 	found.addIf(slices.ContainsFunc(seats, func(s voter.Standing) bool { return !s.Learner && name.covers(s.Node) }),
 		"its vote in the ledger has not moved yet, and waits for any member that `braid doctor` names")
 	found.addIf(d.ledgerNeeds(name, seats), "its copy of the ledger is needed until two sites that stay serve one: see `braid doctor`, and remove a site that is lost for good")
-	ofData := d.nodeObstacles
+	var more notes
 	if name.isSite() {
-		ofData = d.siteObstacles
+		more, unread, err = d.siteObstacles(ctx, g, q)
+	} else {
+		more, unread = d.nodeObstacles(ctx, q)
 	}
-	more, unread, err := ofData(ctx, q)
 	return append(found, more...), unread, err
 }
 
@@ -59,17 +60,13 @@ func (d *Manager) ledgerNeeds(name Name, seats []voter.Standing) bool {
 	return staying >= 2 && served < 2 && slices.ContainsFunc(seats, func(s voter.Standing) bool { return name.covers(s.Node) })
 }
 
-func (d *Manager) siteObstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
+func (d *Manager) siteObstacles(ctx context.Context, g glimpse, q inquiry) (found, unread notes, err error) {
 	leaving := q.Name.site()
 	// The mesh may not have heard of another drain. Each is in the ledger before it counts copies, so of two at once one sees the other.
-	statusChanges, err := d.statusChanges.All(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	drained := statusChanges[string(leaving)]
-	staying := slices.DeleteFunc(d.otherSites(leaving), func(s piece.Site) bool { return statusChanges[string(s)].Standing != mesh.Serving })
+	drained := g.statusChanges[string(leaving)]
+	staying := slices.DeleteFunc(d.otherSites(leaving), func(s piece.Site) bool { return g.statusChanges[string(s)].Standing != mesh.Serving })
 	found.addIf(len(staying) == 0, "no other site is in service: take back one of the drains with `braid drain SITE --undo`")
-	stake, err := d.Ledger.StakeOf(ctx, leaving)
+	stake, err := g.book.StakeOf(ctx, leaving)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,9 +77,9 @@ func (d *Manager) siteObstacles(ctx context.Context, q inquiry) (found, unread n
 	if len(stake.Rows)+len(stake.Readers) > 0 && drained.Heir != "" {
 		found.addIf(!d.Mesh.Reachable(drained.Heir), "no link leads to its heir, %s: bring that site back, or name another with `braid drain %s --to SITE`", drained.Heir, leaving)
 	}
-	refused := checkRegions(ctx, d.Ledger, departure{leaving, staying}, drained.Heir) // a rule or another drain may have come since
+	refused := checkRegions(ctx, g.book, departure{leaving, staying}, drained.Heir) // a rule or another drain may have come since
 	found.addIf(refused != nil, "%v", refused)
-	outputs, fresh, err := d.outputsAt(ctx, departure{leaving, staying}, drained.Began)
+	outputs, fresh, err := outputsAt(ctx, g.book, departure{leaving, staying}, drained.Began)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -115,9 +112,9 @@ func inputObstacles(stake ledger.Stake, leaving, heir piece.Site) (found notes) 
 }
 
 // nodeObstacles has nothing read until the lead's own counts show no obstacle.
-func (d *Manager) nodeObstacles(ctx context.Context, q inquiry) (found, unread notes, err error) {
+func (d *Manager) nodeObstacles(ctx context.Context, q inquiry) (found, unread notes) {
 	if found = d.listedObstacles(ctx, piece.Node(q.Name)); len(found) > 0 {
-		return found, nil, nil
+		return found, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit+proofWait/2)
 	defer cancel()
@@ -128,7 +125,7 @@ func (d *Manager) nodeObstacles(ctx context.Context, q inquiry) (found, unread n
 	found.addIf(len(names) > 0, "it may have the last sound copy of files of %s, which the nodes that stay cannot all read back: "+
 		"braid copies them if it can, so start the node if it is down; if they are lost, heal or drop them, or use --force", strings.Join(names[:min(len(names), 4)], ", "))
 	unread.addIf(v.Unchecked > 0, "loads and outputs whose other copies are still to be read back: %d", v.Unchecked)
-	return found, unread, nil
+	return found, unread
 }
 
 // listedObstacles are those that the lead knows of without reading a file.

@@ -49,8 +49,8 @@ const copiedWithin = 2 * time.Minute
 
 // outputsAt lists the outputs that name the leaving site. A job that began before the drain may publish there at any moment,
 // even between `braid drain` and `braid remove`. Such a fresh output is only counted while its copies are being made, so that a removal waits for it and is not refused.
-func (d *Manager) outputsAt(ctx context.Context, p departure, drainBegan time.Time) (outputs []ledger.Job, fresh int, err error) {
-	kept, err := d.Ledger.Copies().AllKept(ctx)
+func outputsAt(ctx context.Context, book *ledger.Ledger, p departure, drainBegan time.Time) (outputs []ledger.Job, fresh int, err error) {
+	kept, err := book.Copies().AllKept(ctx)
 	for _, j := range kept {
 		switch {
 		case j.Life(j.Attempt) != ledger.Kept || !slices.Contains(j.Output.Sites, p.leaving):

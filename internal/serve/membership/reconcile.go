@@ -23,10 +23,14 @@ func inMesh(d *Manager) core.Membership {
 func reconcile(ctx context.Context, d *Manager) error {
 	merged, err := tabledb.MergeMembership(ctx, &d.Ledger.TableDB, inMesh(d))
 	if err == nil {
-		d.Mesh.Enact(merged.StatusChanges...) // first, so that no removed site is added
-		mesh.AddSites(d.Mesh, merged.Sites...)
+		enact(d, merged)
 	}
 	return err
+}
+
+func enact(d *Manager, merged core.Membership) {
+	d.Mesh.Enact(merged.StatusChanges...) // first, so that no removed site is added
+	mesh.AddSites(d.Mesh, merged.Sites...)
 }
 
 // Lead is the manager's duties at a site's lead. It keeps the mesh and the ledger agreed, has the tables forget

@@ -114,18 +114,14 @@ func (d *Manager) showKey(context.Context, *struct{}) (*struct{}, error) {
 }
 
 // signerObstacles lets a signer go only if another, which is not leaving too, can read the authority's key now.
-func (d *Manager) signerObstacles(ctx context.Context, name Name) (notes, error) {
+func (d *Manager) signerObstacles(ctx context.Context, g glimpse, name Name) (notes, error) {
 	signers, err := d.listSigners(ctx)
 	if err != nil || !slices.ContainsFunc(signers, name.covers) {
 		return nil, err
 	}
 	// The mesh may not have heard of another drain. Each is in the ledger before it asks, so of two at once one sees the other.
-	statusChanges, err := d.statusChanges.All(ctx)
-	if err != nil {
-		return nil, err
-	}
 	staying := slices.DeleteFunc(signers, func(n piece.Node) bool {
-		return core.StatusChanges(statusChanges).Standing(n) != mesh.Serving
+		return core.StatusChanges(g.statusChanges).Standing(n) != mesh.Serving
 	})
 	if len(staying) == 0 {
 		return notes{fmt.Sprintf("no other node holds the authority's key, unless it is draining too: copy %s to one that stays, and restart that", pki.AuthorityKeyFile)}, nil

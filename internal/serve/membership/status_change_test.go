@@ -88,7 +88,7 @@ func TestARemovalWaitsOnlyForAnOutputThatWasPublishedDuringTheDrain(t *testing.T
 		t.Fatal(err)
 	}
 	for began, want := range map[time.Time]int{j.Ended.Add(-time.Hour): 1, j.Ended.Add(time.Second): 0} {
-		held, fresh, err := d.outputsAt(ctx, departure{"b", []piece.Site{"a", "c"}}, began)
+		held, fresh, err := outputsAt(ctx, d.Ledger, departure{"b", []piece.Site{"a", "c"}}, began)
 		if err != nil || fresh != want || len(held) != 1-want {
 			t.Errorf("a drain that began %v after the job's end waits for %d outputs, and is refused for %d: %v", began.Sub(j.Ended), fresh, len(held), err)
 		}
@@ -105,7 +105,7 @@ func TestADrainWaitsForTheSuccessorOfTheSecondSitesLearner(t *testing.T) {
 				{Member: voter.Member{Node: "b/1", Learner: true}, Phase: phase},
 			}
 		}
-		found, _, err := d.obstacles(t.Context(), inquiry{Name: "b/0"})
+		found, _, err := d.obstacles(t.Context(), glimpse{}, inquiry{Name: "b/0"})
 		if err != nil || strings.Contains(strings.Join(found, " "), "copy of the ledger") != waits {
 			t.Errorf("while the successor is %v, the drain waits for %q (%v)", phase, found, err)
 		}
