@@ -201,6 +201,9 @@ func labExecVerb() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if door.Namespace != "" && len(args) > 2 && args[1] == "braid" && args[2] == "dashboard" {
+			return showLabDashboard(door, args[3:])
+		}
 		self, err := os.Executable()
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -280,8 +281,25 @@ func TestALabByHand(t *testing.T) {
 	if printed := sh.run("lab", "exec", "c", "--", "braid", "sql", queries["dropped"]); !strings.Contains(printed, "60000") {
 		t.Errorf("the count of rows is: %s", printed)
 	}
+	checkDashboardOpens(t, sh.command("lab", "exec", "c", "--", "braid", "dashboard"))
 	sh.run("lab", "down")
 	labtest.Eventually(t, sh.leftovers)
+}
+
+// checkDashboardOpens fetches the address that a command prints, from outside the sites' networks.
+func checkDashboardOpens(t *testing.T, cmd *exec.Cmd) {
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	var address string
+	_, err = fmt.Fscanf(out, "The dashboard is at %s", &address)
+	must(t, err)
+	page, err := http.Get(address)
+	must(t, err)
+	if page.Body.Close(); page.StatusCode != http.StatusOK {
+		t.Errorf("%s answers %s", address, page.Status)
+	}
 }
 
 // The demo runs in a folder that has nothing but the program, and each command that it suggests is run as printed.

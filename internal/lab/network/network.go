@@ -139,8 +139,17 @@ func Enter(path string, do func() error) error {
 
 // Dialer returns a function that connects from inside the site, to a numeric address.
 func (n *Network) Dialer(site piece.Site) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return dialer(func(do func() error) error { return n.Within(site, do) })
+}
+
+// DialerIn is Dialer for another process, which has the path of the site's namespace.
+func DialerIn(path string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return dialer(func(do func() error) error { return Enter(path, do) })
+}
+
+func dialer(within func(func() error) error) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (conn net.Conn, err error) {
-		err = n.Within(site, func() error {
+		err = within(func() error {
 			conn, err = new(net.Dialer).DialContext(ctx, network, address)
 			return err
 		})

@@ -111,7 +111,7 @@ func earlierRunsOf(past history) earlierRuns {
 		if j.State != ledger.Finished || len(h.Stages) == 0 || j.Does(ledger.Compact) {
 			continue
 		}
-		took := forecast.Job{Left: max(0, j.Ended.Sub(j.Now)-h.Stages[0].Began.Duration()), Unrouted: float64(j.Traffic.Total()), CPU: h.CPU.Duration()}
+		took := forecast.Job{Left: runningTime(j), Unrouted: float64(j.Traffic.Total()), CPU: h.CPU.Duration()}
 		if name := sqltext.Fold(j.ListedName()); name != "" && j.Seq > newest[name] {
 			runs.byName[name], newest[name] = took, j.Seq
 		}

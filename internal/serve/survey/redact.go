@@ -1,11 +1,14 @@
 package survey
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/serve/auth"
 )
@@ -26,17 +29,33 @@ func (s *Surveyor) redact(ctx context.Context, p Picture, past history) Picture 
 	}
 	c.Remember(slices.Collect(maps.Values(past.jobs)))
 	for i := range p.Jobs {
-		if j := &p.Jobs[i]; j.Note+j.Partial != "" && (c.Details(ctx, j.ID) != nil || j.heldBy != "" && c.Details(ctx, j.heldBy) != nil) {
-			for _, text := range []*string{&j.Note, &j.Partial} {
-				if *text != "" {
-					*text = withheld
-				}
-			}
+		j := &p.Jobs[i]
+		if (j.Note+j.Partial != "" || j.Warnings != nil) && (c.Details(ctx, j.ID) != nil || j.heldBy != "" && c.Details(ctx, j.heldBy) != nil) {
+			j.withhold(p.dark())
 		}
 	}
 	maps.DeleteFunc(p.Undeclared, func(table, _ string) bool { return c.Name(table) != nil })
 	maps.DeleteFunc(p.Keys, func(table string, _ []Finding) bool { return c.Name(table) != nil })
 	return p
+}
+
+// withhold keeps of a job's texts only which dark sites it waits for, since everyone is shown those sites.
+func (j *Job) withhold(dark []piece.Site) {
+	var waits []string
+	for _, site := range dark {
+		if named := "site " + string(site); j.Held && strings.Contains(j.Note+" ", named+" ") {
+			waits = append(waits, named+" is dark")
+		}
+	}
+	if j.Note != "" {
+		j.Note = cmp.Or(strings.Join(waits, "; "), withheld)
+	}
+	if j.Partial != "" {
+		j.Partial = withheld
+	}
+	if j.Warnings != nil {
+		j.Warnings = []string{withheld}
+	}
 }
 
 // mayDetail reports whether the context's user may see a job's SQL and keys.

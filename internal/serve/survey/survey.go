@@ -74,6 +74,7 @@ type Surveyor struct {
 	named    memo[Successes]
 	usage    memo[keep.LedgerUsage]
 	backup   memo[keep.NewestBackup]
+	ahead    memo[Ahead]
 	reports  memos[piece.Site, report]
 	checkups memos[piece.Node, Checkup] // by lead, since one that has been replaced finds all its nodes silent
 	runs     memos[runKey, Run]
@@ -100,6 +101,7 @@ type Picture struct {
 	Jobs     []Job    `json:"jobs"`
 	Seats    []Seat   `json:"seats"`
 	Forecast Forecast `json:"forecast"`
+	Tonight  Tonight  `json:"tonight"`
 	// Mismatched nodes have another version than this one, and Versions says which each has.
 	Mismatched []piece.Node    `json:"mismatched"`
 	Versions   []mesh.Mismatch `json:"-"`
@@ -176,6 +178,8 @@ type Job struct {
 	Note string `json:"note"`
 	// Partial says what input it runs without, if any.
 	Partial string `json:"partial,omitempty"`
+	// Warnings are those of `braid status`, such as of rows that it may lack.
+	Warnings []string `json:"warnings,omitempty"`
 	// Dropped says that it has finished, and has no output now.
 	Dropped bool `json:"dropped,omitempty"`
 	// Listed is its Name, or that of the table which it makes or writes to. A compaction has none.
@@ -245,6 +249,7 @@ func (p *Picture) addNight(past history, reports []report) {
 	p.addLinks(reports)
 	p.addJobs(past, reports)
 	p.addForecast(past, reports)
+	p.addTonight(past)
 }
 
 // ages say how old each kind of answer in a picture may be.
@@ -286,6 +291,7 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) (Picture, history) 
 	p.Successes, _ = s.named.get(ctx, oldest.seats, func(ctx context.Context, _ Successes) (Successes, error) {
 		return findSuccesses(ctx, s.Ledger.Local()) // Unread tells of a failure
 	})
+	p.Tonight.Ahead, _ = s.ahead.get(ctx, oldest.checkup, s.readAhead) // likewise
 	p.addMismatches(s.Mesh.Versions().Mismatched())
 	p.addNight(past, reports)
 	return p, past
@@ -345,7 +351,7 @@ func (p *Picture) addJobs(past history, reports []report) {
 			continue
 		}
 		j := Job{ID: r.ID, Name: r.Name, User: r.User, State: r.State, Driver: r.Driver, Submitted: r.Now, Deadline: r.Deadline, Ended: r.Ended, Note: r.Reason}
-		j.Dropped = r.Output.Dropped != ""
+		j.Dropped, j.Warnings = r.Output.Dropped != "", r.Warnings
 		if !r.Does(ledger.Compact) {
 			j.Listed = r.ListedName()
 		}

@@ -28,7 +28,7 @@ var sites = []piece.Site{"chicago", "hamburg", "lagos", "mumbai", "osaka", "sant
 func (hardNight) Vitals() survey.Vitals { return survey.Vitals{} }
 
 func (hardNight) Look(context.Context) survey.Picture {
-	p, draw := survey.Picture{Node: "hamburg/1", Now: time.Date(2027, 1, 5, 3, 0, 0, 0, time.Local)}, rand.New(rand.NewPCG(1, 2))
+	p, draw := survey.Picture{Node: "hamburg/1", Now: time.Date(2027, 1, 5, 3, 0, 0, 0, time.UTC)}, rand.New(rand.NewPCG(1, 2))
 	for i, from := range sites {
 		up := []int{200, 300, 40, 150, 170, 60, 78}[i]
 		p.Sites = append(p.Sites, survey.Site{Name: from, Nodes: up, Dark: from == "lagos", Census: survey.Census{Up: up, Slots: 8 * up, Busy: draw.IntN(8 * up)}})

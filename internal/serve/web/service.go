@@ -6,6 +6,7 @@ package web
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -25,6 +26,7 @@ type Service interface {
 	Status(ctx context.Context, job string) (*api.JobStatus, error)
 	Jobs(context.Context, *api.JobsRequest) ([]*api.Job, error)
 	TablesWithLateSites(context.Context) ([]*api.Table, error)
+	Catalog(context.Context, *api.CatalogRequest) (*api.CatalogResponse, error)
 	Close()
 }
 
@@ -76,6 +78,16 @@ func readTables(r *http.Request, s Service) (any, error) {
 		for _, site := range table.Sites {
 			site.Partitions, site.Sealed = nil, nil // thousands, of which the page shows the newest
 		}
+	}
+	return messages(tables), err
+}
+
+// readMade lists the tables that were made in SQL.
+func readMade(r *http.Request, s Service) (any, error) {
+	catalog, err := s.Catalog(r.Context(), &api.CatalogRequest{DefinedOnly: true})
+	tables := slices.DeleteFunc(catalog.GetRelations(), func(r *api.Relation) bool { return r.Kind != api.Relation_CREATED })
+	for _, table := range tables {
+		table.Columns = nil
 	}
 	return messages(tables), err
 }

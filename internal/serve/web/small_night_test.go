@@ -26,7 +26,7 @@ type smallNight struct {
 
 // minute is so many after 3 a.m.
 func minute(n float64) time.Time {
-	return time.Date(2027, 1, 5, 3, 0, 0, 0, time.Local).Add(time.Duration(n * float64(time.Minute)))
+	return time.Date(2027, 1, 5, 3, 0, 0, 0, time.UTC).Add(time.Duration(n * float64(time.Minute)))
 }
 
 func stamp(n float64) *timestamppb.Timestamp { return timestamppb.New(minute(n)) }
@@ -111,4 +111,11 @@ func (*smallNight) TablesWithLateSites(context.Context) ([]*api.Table, error) {
 	}
 	tables[1].Sites[2] = &api.TableSite{Site: "lagos", NewestPartition: "day=2027-01-03", LastLoad: stamp(-1500), Late: lagosIsLate}
 	return tables, nil
+}
+
+func (*smallNight) Catalog(context.Context, *api.CatalogRequest) (*api.CatalogResponse, error) {
+	return &api.CatalogResponse{Relations: []*api.Relation{
+		{Schema: "mart", Kind: api.Relation_SCHEMA}, {Schema: "public", Name: "recent", Kind: api.Relation_VIEW},
+		{Schema: "mart", Name: "routes", Kind: api.Relation_CREATED, Owner: "ana", Rows: 12_000, Bytes: 3e6, Partial: true},
+	}}, nil
 }

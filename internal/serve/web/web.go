@@ -12,6 +12,7 @@ import (
 	"embed"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"net/http/pprof"
@@ -30,7 +31,7 @@ import (
 //go:embed page
 var files embed.FS
 
-// mostEnded bounds the jobs that have ended on one page. Open ones are all there.
+// mostEnded bounds the jobs on one page that have ended in each way, so that finished ones push out none that failed. Open ones are all there.
 const mostEnded = 500
 
 // cost allows for a picture of a large cluster, and for compressing it. No request has a body.
@@ -64,6 +65,7 @@ func Dashboard(source Source, dial Dialer) http.Handler {
 	routes.Handle("/job.json", answer(func(r *http.Request) (any, error) { return source.Run(r.Context(), tabledb.JobID(r.FormValue("id"))) }))
 	routes.Handle("/status.json", dial.serve(readStatus))
 	routes.Handle("/tables.json", dial.serve(readTables))
+	routes.Handle("/made.json", dial.serve(readMade))
 	routes.Handle("/stale.json", dial.serve(readStale))
 	return gzhttp.GzipHandler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Names and SQL are users' own text. Should any ever be taken for markup, it cannot run.
@@ -81,15 +83,16 @@ type night struct {
 	Isolated bool             `json:"isolated"`
 	// Omitted counts the oldest jobs that have ended, which are not listed.
 	Omitted int `json:"omitted"`
+	// Ended counts the jobs in each final state, with those.
+	Ended map[string]int `json:"ended"`
 }
 
 func nightOf(p survey.Picture) night {
-	n := night{Picture: p, Findings: p.Findings(), Isolated: survey.Isolated(p)}
+	n := night{Picture: p, Findings: p.Findings(), Isolated: survey.Isolated(p), Ended: map[string]int{}}
 	n.Jobs = nil
-	ended := 0
 	for _, j := range slices.Backward(p.Jobs) {
 		if j.State.Ended() {
-			if ended++; ended > mostEnded {
+			if n.Ended[fmt.Sprint(j.State)]++; n.Ended[fmt.Sprint(j.State)] > mostEnded {
 				n.Omitted++
 				continue
 			}

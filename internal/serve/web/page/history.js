@@ -2,10 +2,7 @@
 
 import {h, legend, meter, table} from './dom.js';
 import {axis, cells, scaleFrom, stretch} from './timeline.js';
-import {bytes, count, span, sum, when} from './words.js';
-
-// mostLinks are listed. Seven sites have 42.
-const mostLinks = 6;
+import {bytes, span, sum, when} from './words.js';
 
 // The API spells a duration as "45.2s".
 const seconds = duration => parseFloat(duration ?? '0');
@@ -34,15 +31,15 @@ function timeline(job, status, now) {
     legend([['queued', 'mapping'], ['running', 'sending and reducing'], ['held', 'held up'], ['finished', 'the slowest part of its work']]));
 }
 
+// traffic lists first the links that the job waited for. Those are the slow ones, and so often carry the least.
 function traffic(status) {
-  const links = (status.links ?? []).map(link => ({...link, bytes: Number(link.bytes ?? 0)})).sort((a, b) => b.bytes - a.bytes);
-  const rest = links.slice(mostLinks), total = some => bytes(sum(some, link => link.bytes));
-  return h('div', {class: 'traffic'},
-    links.length > 0 ?
-      table(['Link', `Sent ${total(links)} in all`],
-        links.slice(0, mostLinks).map(link => [`${link.from} → ${link.to}`, [meter(link.bytes / links[0].bytes), bytes(link.bytes)]])) :
-      h('p', {class: 'quiet'}, 'It has sent nothing between sites.'),
-    rest.length > 0 && h('p', {class: 'quiet'}, `and ${total(rest)} on ${count(rest.length, 'other link')}`));
+  const waited = ({from, to}) => (status.waits ?? []).some(wait => wait.cause === 'link' && wait.site === from && wait.to_site === to);
+  const links = (status.links ?? []).map(link => ({...link, bytes: Number(link.bytes ?? 0), waited: waited(link)}));
+  const most = Math.max(...links.map(link => link.bytes));
+  const row = link => [[`${link.from} → ${link.to}`, link.waited && h('b', {class: 'owed'}, ' slow')], [meter(link.bytes / most), bytes(link.bytes)]];
+  return h('div', {class: 'traffic'}, links.length > 0 ?
+    table(['Link', `Sent ${bytes(sum(links, link => link.bytes))} in all`], links.sort((a, b) => b.waited - a.waited || b.bytes - a.bytes).map(row)) :
+    h('p', {class: 'quiet'}, 'It has sent nothing between sites.'));
 }
 
 export function historyView(job, status, now) {

@@ -2,17 +2,17 @@
 
 import {h, meter, table, withCode} from './dom.js';
 import {historyView, longestWait} from './history.js';
-import {nameOf, standing} from './night.js';
-import {bytes, clock, colourOf, count, percent, roughly, sentence, sum, when} from './words.js';
+import {nameOf, standing, withLinks} from './night.js';
+import {bytes, colourOf, count, moment, percent, roughly, sentence, sum, when} from './words.js';
 
 function output(job, run, status) {
   if (job.dropped) return ` It has no output${status?.job?.reason ? ` (${status.job.reason})` : ''}.`;
   return run?.sites && ` Its output is ${count(run.rows, 'row')}, or ${bytes(run.bytes)}.`; // a run that is withheld has no sites
 }
 
-function verdict(job, run, status) {
-  if (job.state === 'finished') return ['Finished.', output(job, run, status), longestWait(status)];
-  return withCode(sentence(job.note) || `It was ${job.state}.`);
+function verdict(job, run, status, jobs) {
+  if (job.state === 'finished') return [job.warnings ? 'Finished, with a warning.' : 'Finished.', output(job, run, status), longestWait(status)];
+  return withLinks(sentence(job.note) || `It was ${job.state}.`, jobs);
 }
 
 // remedies puts each on a line, as `braid status` does.
@@ -20,19 +20,26 @@ function remedies(job, status) {
   return h('ul', {class: 'remedies'}, job.held && status?.remedy?.split('; ').map(text => h('li', {}, withCode(sentence(text)))));
 }
 
-function facts(job) {
+function facts(job, now) {
   return [
-    `submitted by ${job.user} at ${clock(when(job.submitted))}`,
-    job.expected && `expected at ${clock(when(job.expected))}`,
-    job.deadline && `due at ${clock(when(job.deadline))}`,
-    `driven from ${job.driver}`, `id ${job.id}`,
+    `submitted by ${job.user} at ${moment(when(job.submitted), now)}`,
+    job.expected && `expected at ${moment(when(job.expected), now)}`,
+    job.deadline && `${job.ended ? 'was ' : ''}due at ${moment(when(job.deadline), now)}`,
+    job.driver && `driven from ${job.driver}`, `id ${job.id}`,
   ].filter(Boolean).join(' · ');
+}
+
+function reuse(status) {
+  const sides = (status?.stages ?? []).flatMap(stage => stage.reuse ?? []).filter(side => side.slices > 0);
+  return h('div', {class: 'reuse'}, sides.map(side =>
+    h('p', {}, meter(side.reused_bytes / side.input_bytes), `${percent(side.reused_bytes / side.input_bytes)} of its input from ${side.table} was shuffled ahead of time.`)));
 }
 
 function describeBar(stage, bar, sites) {
   const keys = bar.from && bar.before ? `Keys from ${bar.from} up to ${bar.before}` :
     bar.from ? `Keys from ${bar.from} on` : bar.before ? `Keys below ${bar.before}` : 'All keys';
   const head = `${keys} (${bytes(bar.bytes)})`, reducer = sites[bar.reducer];
+  if (stage.stopped && !bar.done) return `${head} had not been reduced when the job ended.`;
   if (!reducer) return `${head} have no reducer yet.`;
   if (!bar.bound) return `${head} are matched to ${reducer} for now, and may still move.`;
   return [
@@ -51,8 +58,8 @@ function strip(stage, number, sites, colour, pointed) {
   return h('div', {},
     h('h4', {}, 'Where each group (a range of keys) is reduced', stage.stride > 1 && `: the largest of every ${stage.stride}`),
     h('div', {class: bars.length > 100 ? 'strip dense' : 'strip'}, bars.map(column)),
-    h('p', {class: 'legend'}, h('span', {}, h('i', {class: 'done'}), 'reduced'), h('span', {}, h('i', {class: 'bound'}), 'under way'),
-      h('span', {}, h('i', {class: 'offered'}), 'may still move'), h('span', {}, h('i', {class: 'first'}), 'moved from that site'),
+    h('p', {class: 'legend'}, h('span', {}, h('i', {class: 'done'}), 'reduced'), h('span', {}, h('i', {class: 'bound'}), stage.stopped ? 'begun' : 'under way'),
+      h('span', {}, h('i', {class: 'offered'}), stage.stopped ? 'not begun' : 'may still move'), h('span', {}, h('i', {class: 'first'}), 'moved from that site'),
       h('span', {}, 'Colour is the site, and height the bytes. Point at one.')),
     h('p', {class: 'range'}, describeBar(stage, bars[at], sites)));
 }
@@ -74,7 +81,7 @@ function moves(stage) {
   return h('div', {}, h('h4', {}, 'What moved, and when', stage.moved > 0 && ` (${count(stage.moved, 'group')} to another site)`),
     stage.moves ?
       h('div', {class: 'moves'}, stage.moves.map(m => h('p', {}, h('b', {}, `After ${roughly(m.after)}: ${m.from === m.to ? `a new route to ${m.to}` : `${m.from} → ${m.to}`}`), `, ${count(m.groups, 'group')}: ${m.why}`))) :
-      h('p', {class: 'quiet'}, stage.moved ? 'None of them has been sent yet.' : 'Nothing has left its first match.'));
+      h('p', {class: 'quiet'}, stage.stopped ? 'Nothing was sent elsewhere.' : stage.moved ? 'None of them has been sent yet.' : 'Nothing has left its first match.'));
 }
 
 function shares(stage, sites, colour) {
@@ -89,14 +96,14 @@ function shares(stage, sites, colour) {
 
 function stageView(stage, number, sites, colour, pointed) {
   const begun = stage.groups > 0 || stage.shares.some(share => share.batches > 0), lone = stage.groups === 1;
-  const progress = stage.groups ? `${stage.done} of ${count(stage.groups, 'group')} done` : begun ? 'mapping' : 'not begun';
+  const progress = stage.groups ? `${stage.done} of ${count(stage.groups, 'group')} done` : !begun ? 'not begun' : stage.stopped ? 'stopped while mapping' : 'mapping';
   return h('article', {},
     h('h3', {}, `Stage ${number + 1}: ${stage.title}`, h('span', {class: 'quiet'}, progress)),
     lone && h('p', {}, describeBar(stage, stage.bars[0], sites)),
     begun && !lone && h('div', {class: 'stage'}, h('div', {}, shares(stage, sites, colour)),
       stage.groups ?
         [strip(stage, number, sites, colour, pointed), h('div', {class: 'notes'}, moves(stage), reasons(stage), skew(stage, sites))] :
-        h('p', {class: 'quiet'}, 'Keys are cut into groups once the map has shown how they lie.')));
+        !stage.stopped && h('p', {class: 'quiet'}, 'Keys are cut into groups once the map has shown how they lie.')));
 }
 
 export function noJobView(wanted) {
@@ -109,16 +116,18 @@ export function jobView(night, job, run, status, pointed) {
   const stale = status?.job?.stale_input || job.stale;
   const [kind, words] = standing(job, when(night.now)), colour = i => colourOf(night, run.sites[i]);
   return [
-    h('div', {class: 'title'}, h('h2', {}, nameOf(job), h('span', {class: `badge ${kind}`}, words)), h('span', {class: 'quiet'}, facts(job))),
-    h('p', {class: `verdict ${kind}`}, verdict(job, run, status)),
+    h('div', {class: 'title'}, h('h2', {}, nameOf(job), h('span', {class: `badge ${kind}`}, words)), h('span', {class: 'quiet'}, facts(job, when(night.now)))),
+    h('p', {class: `verdict ${kind}`}, verdict(job, run, status, night.jobs)),
+    h('div', {class: 'warnings'}, job.warnings?.map(text => h('p', {class: 'owed'}, 'Warning: ', withLinks(`${text}.`, night.jobs)))),
     remedies(job, status),
     h('p', {class: 'owed'}, stale && !job.dropped && `Its output is stale: ${stale} has gained or lost rows since the job read it.`),
     h('p', {class: 'bad'}, job.partial && `Its output is partial: ${job.partial}.`),
     h('p', {class: 'bad'}, run?.error && `Its stages cannot be read just now: ${run.error}`),
     h('p', {class: 'quiet'}, !run && 'Asking for its stages…'),
     h('p', {class: 'quiet'}, status?.error && `Its history cannot be read: ${status.error}`),
+    reuse(status),
     historyView(job, status, when(night.now)),
-    h('div', {}, run?.stages?.map((stage, i) => stageView(stage, i, run.sites, colour, pointed))),
+    h('div', {}, run?.stages?.map((stage, i) => stageView({...stage, stopped: job.ended && job.state !== 'finished'}, i, run.sites, colour, pointed))),
     run?.sql && h('details', {}, h('summary', {}, 'SQL'), h('pre', {}, run.sql)),
   ];
 }

@@ -5,28 +5,28 @@ import {show} from './dom.js';
 import {forecastView} from './forecast.js';
 import {jobView, noJobView} from './job.js';
 import {mapView} from './map.js';
-import {byUrgency, nightView, urgency} from './night.js';
+import {byUrgency, nameOf, nightView, urgency} from './night.js';
 import {findingsView, summaryView} from './summary.js';
 import {staleView, tablesView} from './tables.js';
 
 // How often each thing is asked for, in milliseconds. A node shares the night and a job's stages among all
 // pages, but works the rest out for each user, and that may take the planner.
-const every = {night: 1500, openStatus: 4000, endedStatus: 30000, tables: 15000, stale: 60000};
+const every = {night: 1500, openStatus: 4000, endedStatus: 30000, tables: 15000, made: 15000, stale: 60000};
 
 const element = id => document.getElementById(id);
-const state = {night: null, lost: '', run: null, status: null, tables: null, stale: null, pointed: null, featured: ''};
+const state = {night: null, lost: null, run: null, status: null, tables: null, made: null, stale: null, pointed: null, featured: ''};
 
 async function get(path) {
   // A page's own address may carry a password, which fetch refuses.
   const response = await fetch(new URL(path, location.origin + location.pathname), {signal: AbortSignal.timeout(30000)});
-  if (!response.ok) throw new Error(`${response.status} ${(await response.text()).slice(0, 200).trim()}`);
+  if (!response.ok) throw Object.assign(new Error(`${response.status} ${(await response.text()).slice(0, 200).trim()}`), {status: response.status});
   return response.json();
 }
 
 // chosen is the job in the address, or else the one that the page features. Jobs come newest first, so a name gives its newest.
 function chosen() {
   const wanted = location.hash.slice(1) || state.featured, jobs = state.night?.jobs ?? [];
-  return jobs.find(job => job.id === wanted) ?? jobs.find(job => job.name && encodeURI(job.name) === wanted);
+  return jobs.find(job => job.id === wanted) ?? jobs.find(job => encodeURI(nameOf(job)) === wanted);
 }
 
 // feature keeps to one job until another needs a look more. Among 200, the first
@@ -41,10 +41,10 @@ async function loadNight() {
   try {
     const night = await get('night.json');
     for (const list of ['jobs', 'links', 'seats']) night[list] ??= [];
-    Object.assign(state, {night, lost: ''});
+    Object.assign(state, {night, lost: null});
     feature(night.jobs);
   } catch (error) {
-    state.lost = error.message;
+    state.lost = error;
   }
   draw();
   if (first && state.night && location.hash) revealJob();
@@ -82,7 +82,7 @@ function draw() {
   show('forecast', forecastView(night));
   show('night', nightView(night, chosen(), element('filter').value, Number(element('span').value)));
   show('map', mapView(night));
-  show('tables', tablesView(night, state.tables));
+  show('tables', tablesView(night, state.tables, state.made));
   show('stale', staleView(night, state.stale));
   drawJob();
 }
@@ -138,4 +138,4 @@ addEventListener('hashchange', () => {
 
 await loadNight();
 for (const load of [loadNight, loadRun, loadStatus]) repeat(load, every.night);
-for (const name of ['tables', 'stale']) repeat(() => loadList(name), every[name]);
+for (const name of ['tables', 'made', 'stale']) repeat(() => loadList(name), every[name]);

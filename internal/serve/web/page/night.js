@@ -1,12 +1,12 @@
 // The night: every job on one timeline.
 
-import {h, legend, svg} from './dom.js';
+import {h, legend, svg, withCode} from './dom.js';
 import {axis, cells, scaleFrom, stretch} from './timeline.js';
-import {clock, count, percent, roughly, sentence, span, when} from './words.js';
+import {count, moment, percent, roughly, sentence, span, when} from './words.js';
 
 export const troubled = job => job.held || job.stalled || job.late > 0;
 
-export const nameOf = job => job.name || job.id;
+export const nameOf = job => job.listed || job.name || job.id;
 
 export const linkTo = job => h('a', {href: `#${job.id}`}, nameOf(job));
 
@@ -19,8 +19,28 @@ export function byUrgency(jobs) {
   return jobs.toSorted((a, b) => urgency(a) - urgency(b) || b.late - a.late || order(a, b));
 }
 
-// causeOf is a job's note without its figures, so that jobs with one cause have one text.
-export const causeOf = job => job.note.replace(/^it (is|waits( most)?) /, '').replace(/ has been dark for .*/, ' is dark').replace(/[,:;] .*/, '');
+// mention finds a job's id in a message, with the name that may follow it.
+const mention = /(?<=\b[Jj]ob )([0-9a-f]{12}(?: \([^)]*\))?)/;
+
+// withJobs splits a message, and puts something else in the place of each job that the page has.
+const withJobs = (text, jobs, shown) => text.split(mention).map((part, i) => {
+  const job = i % 2 && jobs.find(({id}) => part.startsWith(id));
+  return job ? shown(job) : part;
+});
+
+export const withLinks = (text, jobs) => withJobs(text, jobs, linkTo).flatMap(part => (typeof part === 'string' ? withCode(part) : part));
+
+// causesOf gives a job's note without its figures, so that jobs with one cause have one text. It has a clause for each site that it waits for.
+export function causesOf(job, jobs) {
+  const clauses = withJobs(job.note, jobs, nameOf).join('').split('; ').filter((clause, i) => i === 0 || clause.startsWith('site '));
+  return [...new Set(clauses.map(clause => clause.replace(/^it (is|waits( most)?) /, '').replace(/ has been dark for .*/, ' is dark').replace(/[,:] .*/, '')))];
+}
+
+// byCause gives each cause with those of some jobs that have it.
+export function byCause(some, jobs) {
+  const pairs = some.flatMap(job => causesOf(job, jobs).map(cause => ({cause, job})));
+  return [...Map.groupBy(pairs, pair => pair.cause)].map(([cause, all]) => [cause, all.map(pair => pair.job)]);
+}
 
 // standing gives a job's kind, and a few words on it.
 export function standing(job, now) {
@@ -29,6 +49,7 @@ export function standing(job, now) {
     const took = `took ${span(ended - when(job.submitted))}`;
     if (job.stale) return ['outdated', `stale, ${took}`];
     if (job.partial) return ['tardy', `partial, ${took}`];
+    if (job.warnings) return ['outdated', `warning, ${took}`];
     return over > 0 ? ['tardy', `${took}, ${span(over)} late`] : ['finished', took];
   }
   if (ended) return [job.state, job.state];
@@ -55,7 +76,7 @@ function row(job, scale, now, chosen) {
     stretch(scale, 'past', when(job.submitted), when(job.ended) || now),
     job.expected && stretch(scale, 'coming', now, when(job.expected)),
     deadline && (!job.ended || scale.at(deadline) < 100) &&
-      h('i', {class: scale.at(deadline) < 100 ? 'deadline' : 'deadline far', style: `left:${scale.at(deadline)}%`, title: `due at ${clock(deadline)}`}),
+      h('i', {class: scale.at(deadline) < 100 ? 'deadline' : 'deadline far', style: `left:${scale.at(deadline)}%`, title: `due at ${moment(deadline, now)}`}),
   ], words));
 }
 
@@ -76,14 +97,14 @@ function outline(jobs, scale, now) {
 
 // causes counts what the open jobs wait for, trouble first. Choosing one finds its jobs.
 function causes(jobs, wanted) {
-  const all = [...Map.groupBy(jobs.filter(job => !job.ended && job.note), causeOf)].map(([cause, some]) => ({cause, n: some.length, held: some.some(job => job.held)}));
-  return h('p', {class: 'causes'}, all.length > 0 && 'Waiting:', all.sort((a, b) => b.held - a.held || b.n - a.n).slice(0, 4).map(({cause, n, held}) =>
+  const all = byCause(jobs.filter(job => !job.ended && job.note), jobs).map(([cause, some]) => ({cause, n: some.length, held: some.some(job => job.held)}));
+  return h('p', {class: 'causes'}, all.length > 0 && 'Waiting:', all.sort((a, b) => b.held - a.held || b.n - a.n).map(({cause, n, held}) =>
     h('button', {class: held ? 'held' : 'finished', 'data-cause': cause, 'aria-pressed': String(cause.toLowerCase() === wanted)}, h('b', {}, String(n)), ` ${cause}`)));
 }
 
 export function nightView(night, chosen, filter, seconds) {
   const now = when(night.now), wanted = filter.trim().toLowerCase();
-  const textOf = job => [job.name, job.id, job.user, job.state, standing(job, now)[1], troubled(job) ? 'at risk' : '', causeOf(job)].join(' ');
+  const textOf = job => [nameOf(job), job.id, job.user, job.state, standing(job, now)[1], troubled(job) ? 'at risk' : '', job.warnings ? 'warning' : '', ...causesOf(job, night.jobs)].join(' ');
   const jobs = byUrgency(night.jobs).filter(job => textOf(job).toLowerCase().includes(wanted) && !(seconds && when(job.ended) < now - seconds));
   if (jobs.length === 0) {
     return h('p', {class: 'quiet'}, night.jobs.length ? 'No job matches.' : 'No job has run in the last day. Start one with braid submit.');

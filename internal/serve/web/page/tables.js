@@ -1,38 +1,55 @@
-// The loaded and attached tables, with each site's newest partition, and the outputs that their changes have made stale.
+// The tables, with each site's newest partition and watermark, and the outputs that their changes have made stale.
 
-import {h} from './dom.js';
+import {h, table} from './dom.js';
 import {linkTo, nameOf} from './night.js';
-import {colourOf, count, sentence, span, when} from './words.js';
+import {bytes, colourOf, count, moment, sentence, span, when} from './words.js';
 
-const lateSites = table => (table.sites ?? []).filter(site => site.late);
+const lateSites = loaded => (loaded.sites ?? []).filter(site => site.late);
 
-function siteCell(night, site) {
+// watermark marks the one that is furthest behind, since a job without a bound reads only that far.
+function watermark(night, site, loaded) {
+  const now = when(night.now), own = when(site.watermark), others = loaded.sites.filter(other => other !== site).map(other => when(other.watermark));
+  if (!own) return loaded.watermark && h('p', {class: 'watermark owed'}, 'no watermark yet');
+  const lowest = others.every(other => other >= own) && others.some(other => other > own);
+  return h('p', {class: 'watermark', title: `${span(now - own)} ago`}, `complete up to ${moment(own, now, false)}`, lowest && h('b', {}, ' lowest'));
+}
+
+function siteCell(night, site, loaded) {
   const age = site.last_load && `${span(when(night.now) - when(site.last_load))} ago`, rows = count(Number(site.rows ?? 0), 'row');
   return h('div', {class: site.late && 'held', title: `${rows}${age ? `; last loaded ${age}` : ''}`},
     h('p', {}, h('i', {class: 'dot', style: `background:${colourOf(night, site.site)}`}), site.site, ' ',
       site.late ? h('b', {}, 'late') : h('span', {class: 'quiet'}, age)),
-    h('p', {}, site.newest_partition || rows));
+    h('p', {}, site.newest_partition || rows), watermark(night, site, loaded));
 }
 
-function tableRow(night, table) {
-  return h('div', {class: 'table'}, h('h3', {}, table.name),
-    h('div', {}, h('div', {class: 'sites'}, table.sites?.map(site => siteCell(night, site))),
-      lateSites(table).map(site => h('p', {class: 'owed'}, sentence(site.late)))));
+function tableRow(night, loaded) {
+  return h('div', {class: 'table'}, h('h3', {}, loaded.name),
+    h('div', {}, h('div', {class: 'sites'}, loaded.sites?.map(site => siteCell(night, site, loaded))),
+      lateSites(loaded).map(site => h('p', {class: 'owed'}, sentence(site.late)))));
+}
+
+function madeView(night, made) {
+  const row = ({schema, name, owner, rows = 0, bytes: size = 0, partial}) => {
+    const whole = schema === 'public' ? name : `${schema}.${name}`, last = night.jobs.find(job => job.listed?.toLowerCase() === whole.toLowerCase());
+    return [[last ? h('a', {href: `#${last.id}`}, whole) : whole, partial && h('b', {class: 'owed'}, ' partial')], owner, Number(rows).toLocaleString('en'), bytes(Number(size))];
+  };
+  return made.length > 0 && h('div', {class: 'scrolls made'}, table(['Made in SQL', 'Owner', 'Rows', 'Size'], made.map(row)));
 }
 
 // failure tells why a list is missing or old.
 const failure = (answer, what) =>
   answer?.error && h('p', {class: 'quiet'}, `${what} cannot be read${answer.list ? ' just now, so this list is old' : ''}: ${answer.error}`);
 
-export function tablesView(night, tables) {
+export function tablesView(night, tables, made) {
   const all = (tables?.list ?? []).toSorted((a, b) => (lateSites(b).length > 0) - (lateSites(a).length > 0));
-  const late = all.filter(table => lateSites(table).length > 0).length;
+  const late = all.filter(loaded => lateSites(loaded).length > 0).length;
   return [
     h('div', {class: 'title'}, h('h2', {}, 'Tables'),
-      all.length > 0 && h('span', {class: 'quiet'}, `Each site's newest partition. ${late ? `A site is late with ${late} of ${count(all.length, 'table')}.` : 'No site is late.'}`)),
-    h('div', {class: 'scrolls'}, all.map(table => tableRow(night, table))),
+      all.length > 0 && h('span', {class: 'quiet'}, `Each site's newest partition and watermark. ${late ? `A site is late with ${late} of ${count(all.length, 'table')}.` : 'No site is late.'}`)),
+    h('div', {class: 'scrolls'}, all.map(loaded => tableRow(night, loaded))),
     tables?.list?.length === 0 && h('p', {class: 'quiet'}, 'No table has been loaded or attached.'),
-    failure(tables, 'The tables'),
+    madeView(night, made?.list ?? []),
+    failure(tables?.error ? tables : made, 'The tables'),
   ];
 }
 

@@ -1,7 +1,7 @@
 // What the night's timeline and a job's have in common: a scale of time, its axis, and bars on it.
 
 import {h} from './dom.js';
-import {clock} from './words.js';
+import {clock, date} from './words.js';
 
 // A scale places times, in seconds, as percentages of a track.
 export const scaleFrom = (start, length) => ({start, length, at: time => Math.max(0, Math.min(100, 100 * (time - start) / length))});
@@ -15,7 +15,7 @@ export function axis(scale, now) {
   const ticks = [now && h('b', {style: `left:${scale.at(now)}%`}, 'now')];
   for (let t = Math.ceil(scale.start / step) * step; scale.at(t) < 93; t += step) {
     const clear = scale.at(t) > (step < 60 ? 7 : 4) && !(now && Math.abs(scale.at(t) - scale.at(now)) < 15);
-    if (clear) ticks.push(h('span', {style: `left:${scale.at(t)}%`}, clock(t, step < 60)));
+    if (clear) ticks.push(h('span', {style: `left:${scale.at(t)}%`}, t % 86400 ? clock(t, step < 60) : date(t)));
   }
   return h('div', {class: 'row axis'}, h('span', {}), h('span', {class: 'track'}, ticks), h('span', {}));
 }

@@ -28,7 +28,19 @@ export const roughly = seconds => span(Math.max(1, Math.round(seconds))).replace
 // when is a time from the server, in seconds, or undefined.
 export const when = text => text && Date.parse(text) / 1000;
 
-export const clock = (seconds, exact = true) => new Date(seconds * 1000).toTimeString().slice(0, exact ? 8 : 5);
+// All times are in UTC, as are partitions' dates and the times in the cluster's messages.
+export const clock = (seconds, exact = true) => new Date(seconds * 1000).toISOString().slice(11, exact ? 19 : 16);
+
+const day = 86400;
+
+export const date = seconds => new Date(seconds * 1000).toLocaleDateString('en-GB', {timeZone: 'UTC', day: 'numeric', month: 'short'});
+
+// moment is the clock's time, and also the date unless that is today's.
+export function moment(seconds, now, exact = true) {
+  if (Math.floor(seconds / day) === Math.floor(now / day)) return clock(seconds, exact);
+  const year = Math.abs(seconds - now) > 180 * day ? ` ${new Date(seconds * 1000).getUTCFullYear()}` : '';
+  return `${clock(seconds, exact)} on ${date(seconds)}${year}`;
+}
 
 export const sentence = text => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
 
