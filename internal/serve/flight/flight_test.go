@@ -2,6 +2,7 @@ package flight_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,12 +26,9 @@ func TestADBC(t *testing.T) {
 	c.Do("a", "declare", "pending", "--sites", "a,b", "--seal-by", "day") // a job on it waits for ever
 	node := c.Nodes("c")[0]
 	command := func(part string) *exec.Cmd {
-		cmd := exec.CommandContext(c.Context(), labtest.Program(t), "env", "--", python, "-B", "testdata/with_adbc.py", part)
-		path := filepath.Dir(labtest.Program(t)) + string(os.PathListSeparator) + os.Getenv("PATH")
-		cmd.Env = append(append(os.Environ(), labtest.Env...), "PATH="+path, client.ProfileEnv+"="+c.Profile("c"))
-		return cmd
+		return asUser(t, c, python, "-B", "testdata/with_adbc.py", part)
 	}
-	for _, part := range []string{"frames", "types", "settings", "rights", "errors", "writes"} {
+	for _, part := range []string{"frames", "types", "settings", "rights", "errors", "writes", "parameters"} {
 		if printed, err := command(part).CombinedOutput(); err != nil || !strings.HasSuffix(string(printed), "ok\n") {
 			t.Errorf("%s: %v\n%s", part, err, printed)
 		}
@@ -55,5 +53,31 @@ func TestADBC(t *testing.T) {
 	in.Close()
 	if err := cmd.Wait(); err != nil {
 		t.Errorf("interrupted: %v\n%s", err, complaints)
+	}
+}
+
+// asUser runs a client at site c, under `braid env`.
+func asUser(t *testing.T, c *labtest.Cluster, command ...string) *exec.Cmd {
+	cmd := exec.CommandContext(c.Context(), labtest.Program(t), append([]string{"env", "--"}, command...)...)
+	path := filepath.Dir(labtest.Program(t)) + string(os.PathListSeparator) + os.Getenv("PATH")
+	cmd.Env = append(append(os.Environ(), labtest.Env...), "PATH="+path, client.ProfileEnv+"="+c.Profile("c"))
+	return cmd
+}
+
+// TestJDBC checks the cluster's certificate as the manual says: by a file of hosts that gives a node the name in it.
+func TestJDBC(t *testing.T) {
+	java, driver := labtest.Tool(t, "java"), labtest.Tool(t, "flight-sql-jdbc-driver.jar")
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("a", "crates", "FROM (VALUES ('kiel', 1::BIGINT, DATE '2027-01-04'), ('riga', 4, '2027-01-05')) t(port, kg, day)")
+	c.Load("b", "crates", "SELECT 'kiel' AS port, 2::BIGINT AS kg, DATE '2027-01-05' AS day")
+	profile, err := client.ReadProfile(c.Profile("c"))
+	c.Must(err)
+	host, _, err := net.SplitHostPort(profile.Addresses[0])
+	c.Must(err)
+	hosts := filepath.Join(t.TempDir(), "hosts")
+	c.Must(os.WriteFile(hosts, []byte(host+" braid\n"), 0o644))
+	cmd := asUser(t, c, java, "--add-opens=java.base/java.nio=ALL-UNNAMED", "-Djdk.net.hosts.file="+hosts, "-Duser.timezone=UTC", "-cp", driver, "testdata/WithJdbc.java")
+	if printed, err := cmd.CombinedOutput(); err != nil || !strings.HasSuffix(string(printed), "ok\n") {
+		t.Errorf("%v\n%s", err, printed)
 	}
 }

@@ -1,5 +1,7 @@
 """Each argument names one part of flight_test.go's test."""
 import contextlib
+import datetime
+import decimal
 import itertools
 import json
 import os
@@ -7,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import uuid
 from pathlib import Path
 
 import duckdb
@@ -114,13 +117,20 @@ def rights():
         table("FROM big LIMIT 1", token="mistyped")
     with raises('lacks the role "submit"'):
         table("FROM big LIMIT 1", token=add_user("reader", "read"))
-    with connect(add_user("ada", "submit")) as connection, connection.cursor() as cursor:
-        with raises("admin"):
-            cursor.execute("DROP TABLE big")
-        cursor.execute(WIDE)
-        braid("user", "revoke", "ada")
-        with raises("unknown or revoked"):
-            cursor.fetch_arrow_table()
+    cursor = connect(add_user("ada", "submit")).cursor()
+    with raises("admin"):
+        cursor.execute("DROP TABLE big")
+    cursor.execute(WIDE)
+    braid("user", "revoke", "ada")
+    with raises("unknown or revoked"):
+        cursor.fetch_arrow_table()
+    end_without_closing()
+
+
+def end_without_closing():
+    """Closing a cursor closes its prepared statement, which is one more call that would fail."""
+    print("ok", flush=True)
+    os._exit(0)
 
 
 def wait_for_job(state):
@@ -136,8 +146,8 @@ def errors():
     with connect() as connection:
         with raises("a late row"):
             polars.read_database(f"SELECT if(n < {ROWS - 1}, n, error('a late row')) FROM big", connection)
-        with connection.cursor() as cursor, raises(""):
-            cursor.execute("FROM big WHERE n = $1", [1])
+        with connection.cursor() as cursor, raises("has 2 parameters"):
+            cursor.execute("FROM big WHERE n = $2", [1])
         with connection.cursor() as cursor:
             same(cursor.execute(WIDE).fetchone()[0], 0)  # and leaves the rest
         with connection.cursor() as cursor, raises("ancel"):
@@ -157,6 +167,35 @@ def writes():
         same(table("FROM once").num_rows, 1)
 
 
+def parameters():
+    utc = datetime.timezone.utc
+    values = [None, True, -2**63, 0.1, float("-inf"), "it's ? $1\0", b"\x00\xff", decimal.Decimal("-0.00125"), datetime.date(1, 2, 3), datetime.time(3, 4, 5, 6),
+              datetime.datetime(1969, 1, 4, 3, 4, 5, 6), datetime.datetime(2027, 1, 4, 20, tzinfo=utc), [1, None], [["a"], []], uuid.UUID(int=5)]
+    with connect() as connection, connection.cursor() as cursor:
+        same(list(cursor.execute("SELECT " + ", ".join(f"? AS c{i}" for i in range(len(values))), values).fetchone()), values[:-1] + [str(values[-1])])
+        for bound in 3, 2.5:  # the same prepared statement, with another value
+            same(cursor.execute("SELECT count(*), '?' FROM raw WHERE n < ? -- ?", [bound]).fetchall(), [(3, "?")])
+        same(cursor.execute("SELECT sum(n) + $2 FROM raw WHERE n = ANY($1) AND n > $2", [[1, 2, 4], 1]).fetchall(), [(7,)])
+        with raises("no parameter of the type"):
+            cursor.execute("SELECT ?", [{"a": 1}])
+
+        cursor.execute("CREATE TABLE bound (k BIGINT, note TEXT)")
+        cursor.executemany("INSERT INTO bound (k, note) VALUES (?, ?);", [(k, "x" * 1000) for k in range(300)])
+        same((cursor.rowcount, braid("jobs", "--json").count('"statement":"INSERT"') < 9), (300, True))
+        with raises("too large"):
+            cursor.executemany("INSERT INTO bound VALUES (?, ?)", [(0, "x" * 1000)] * 5000)
+        with raises("first 1 rows of values took effect"):
+            cursor.executemany("UPDATE bound SET k = ?::INT WHERE k <= 0", [("-1",), ("x",)])
+        same(cursor.execute("SELECT count(*), sum(k) FROM bound").fetchall(), [(300, 299 * 150 - 1)])
+
+        same(cursor.adbc_execute_schema("SELECT k, [note] AS notes FROM bound").types, table("SELECT k, [note] FROM bound").schema.types)
+        same(connection.adbc_get_table_schema("bound").names, ["k", "note"])
+        same(connection.adbc_get_info()["vendor_name"], "braid")
+        (database,) = connection.adbc_get_objects(table_name_filter="b_un%").read_all().to_pylist()
+        same([(schema["db_schema_name"], found["table_name"], [column["column_name"] for column in found["table_columns"]])
+              for schema in database["catalog_db_schemas"] for found in schema["db_schema_tables"]], [("public", "bound", ["k", "note"])])
+
+
 def interrupted():
     with connect() as connection, connection.cursor() as cursor:
         cursor.execute(WIDE)
@@ -164,6 +203,7 @@ def interrupted():
         sys.stdin.read()
         with raises("navailable"):
             cursor.fetch_arrow_table()
+        end_without_closing()
 
 
 globals()[sys.argv[1]]()
