@@ -12,8 +12,10 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/flight"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"braid/internal/base/sqltext"
+	"braid/internal/serve/pgwire/value"
 )
 
 // eachRow passes on the literals of each row that a client sends.
@@ -26,6 +28,8 @@ func eachRow(in flight.MessageReader, use func(values []string) error) error {
 				var err error
 				if values[i], err = literal(column, row, &room); err != nil {
 					return invalid("read parameter %d: %v", i+1, err)
+				} else if extension, _ := batch.Schema().Field(i).Metadata.GetValue("ARROW:extension:name"); extension == "arrow.uuid" {
+					values[i] += "::UUID" // from its bytes
 				}
 			}
 			if err := use(values); err != nil {
@@ -64,8 +68,8 @@ func literal(values arrow.Array, i int, room *int) (sql string, err error) {
 	case interface{ Value(int) []byte }:
 		return "from_hex('" + hex.EncodeToString(v.Value(i)) + "')", nil
 	case *array.Decimal128:
-		typ := v.DataType().(*arrow.Decimal128Type)
-		return fmt.Sprintf("'%se%d'::DECIMAL(%d,%d)", v.Value(i).BigInt(), -typ.Scale, max(typ.Precision, typ.Scale, typ.Precision-typ.Scale), max(0, typ.Scale)), nil
+		text := fmt.Sprintf("%se%d", v.Value(i).BigInt(), -v.DataType().(*arrow.Decimal128Type).Scale)
+		return new(value.Decoder).Literal(value.KindOf(pgtype.NumericOID), []byte(text), false)
 	case *array.Date32:
 		return fmt.Sprintf("(DATE '1970-01-01' + %d)", v.Value(i)), nil
 	case *array.Date64:
@@ -80,10 +84,6 @@ func literal(values arrow.Array, i int, room *int) (sql string, err error) {
 		return fmt.Sprintf("(to_months(%d) + to_days(%d) + to_microseconds(%s))", v.Value(i).Months, v.Value(i).Days, count), err
 	case *array.Dictionary:
 		return literal(v.Dictionary(), v.GetValueIndex(i), room)
-	case array.ExtensionArray:
-		if v.ExtensionType().ExtensionName() == "arrow.uuid" {
-			return sqltext.Quote(v.ValueStr(i)) + "::UUID", nil
-		}
 	case *array.List, *array.LargeList, *array.FixedSizeList:
 		return list(v.(array.ListLike), i, *room)
 	}

@@ -129,14 +129,18 @@ func (s *server) describe(ctx context.Context, h handle) (rows, parameters *arro
 		}
 		var needed []piece.Column
 		for i, oid := range d.Parameters {
-			needed = append(needed, piece.Column{Name: fmt.Sprint(i + 1), Type: cmp.Or(d.Needed[i], value.KindOf(oid).SQL())})
+			typ := cmp.Or(d.Needed[i], value.KindOf(oid).SQL())
+			if typ == "DECIMAL" { // DuckDB does not say how wide, and JDBC's driver takes only values of the stated scale
+				typ = "DECIMAL(38,9)"
+			}
+			needed = append(needed, piece.Column{Name: fmt.Sprint(i + 1), Type: typ})
 		}
 		schemas, err := s.schemasOf(ctx, req.TimeZone, d.Columns, needed)
 		if err == nil && isQuery(h.SQL) { // JDBC takes a statement without columns for an update
 			rows = schemas[0]
 		}
 		if err == nil {
-			parameters = schemas[1]
+			parameters = inMilliseconds(schemas[1])
 		}
 		return err
 	})
@@ -144,6 +148,20 @@ func (s *server) describe(ctx context.Context, h handle) (rows, parameters *arro
 		return nil, nil, nil
 	}
 	return rows, parameters, err
+}
+
+// inMilliseconds is for the parameters, since JDBC's driver writes a count of milliseconds into a time of any unit. ADBC sends its own types.
+func inMilliseconds(schema *arrow.Schema) *arrow.Schema {
+	fields := schema.Fields()
+	for i, field := range fields {
+		switch typ := field.Type.(type) {
+		case *arrow.TimestampType:
+			fields[i].Type = &arrow.TimestampType{Unit: arrow.Millisecond, TimeZone: typ.TimeZone}
+		case *arrow.Time64Type:
+			fields[i].Type = arrow.FixedWidthTypes.Time32ms
+		}
+	}
+	return arrow.NewSchema(fields, nil)
 }
 
 func (*server) ClosePreparedStatement(context.Context, flightsql.ActionClosePreparedStatementRequest) error {

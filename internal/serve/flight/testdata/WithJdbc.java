@@ -28,6 +28,10 @@ public class WithJdbc {
             heavy.setLong(1, kg);
             same(rows(heavy.executeQuery()), "[[" + (3 - kg / 2) + "]]");
         }
+        var times = conn.prepareStatement("SELECT (?::TIME)::TEXT, epoch_ms(?::TIMESTAMPTZ)");
+        times.setTime(1, Time.valueOf("03:04:05"));
+        times.setTimestamp(2, new Timestamp(1_800_000_000_006L));
+        same(rows(times.executeQuery()), "[[03:04:05, 1800000000006]]");
         try {
             conn.createStatement().executeQuery("FROM nowhere");
             same("no error", "");
@@ -43,7 +47,7 @@ public class WithJdbc {
         var insert = conn.prepareStatement("INSERT INTO shop.sales VALUES (?, ?, ?, ?, ?)");
         for (int id : List.of(1, 2)) {
             insert.setInt(1, id);
-            insert.setBigDecimal(2, new BigDecimal("-1.25"));
+            insert.setBigDecimal(2, new BigDecimal("-1.25").setScale(9));
             insert.setTimestamp(3, Timestamp.valueOf("2027-01-04 03:04:05.006"));
             insert.setBoolean(4, true);
             insert.setNull(5, Types.DOUBLE);

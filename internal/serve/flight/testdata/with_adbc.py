@@ -168,9 +168,8 @@ def writes():
 
 
 def parameters():
-    utc = datetime.timezone.utc
     values = [None, True, -2**63, 0.1, float("-inf"), "it's ? $1\0", b"\x00\xff", decimal.Decimal("-0.00125"), datetime.date(1, 2, 3), datetime.time(3, 4, 5, 6),
-              datetime.datetime(1969, 1, 4, 3, 4, 5, 6), datetime.datetime(2027, 1, 4, 20, tzinfo=utc), [1, None], [["a"], []], uuid.UUID(int=5)]
+              datetime.datetime(1969, 1, 4, 3, 4, 5, 6), datetime.datetime(2027, 1, 4, 20, tzinfo=datetime.UTC), [1, None], [["a"], []], uuid.UUID(int=5)]
     with connect() as connection, connection.cursor() as cursor:
         same(list(cursor.execute("SELECT " + ", ".join(f"? AS c{i}" for i in range(len(values))), values).fetchone()), values[:-1] + [str(values[-1])])
         for bound in 3, 2.5:  # the same prepared statement, with another value

@@ -1,7 +1,10 @@
 """Times pandas.to_sql of so many rows, by each driver, and checks every value."""
 import sys
-import numpy, pandas, sqlalchemy
+
 import adbc_driver_postgresql.dbapi as adbc
+import numpy
+import pandas
+import sqlalchemy
 from expect import *
 
 count, random = int(sys.argv[1]), numpy.random.default_rng()

@@ -1,4 +1,6 @@
-import ibis, pandas, psycopg
+import ibis
+import pandas
+import psycopg
 from expect import *
 
 con = ibis.postgres.connect(host=os.environ["PGHOST"], port=os.environ["PGPORT"])

@@ -1,7 +1,13 @@
 """pandas, Polars and psycopg's COPY write frames, and read them back."""
-import sys, warnings
-import pandas, polars, psycopg, pyarrow, sqlalchemy
+import sys
+import warnings
+
 import adbc_driver_postgresql.dbapi as adbc
+import pandas
+import polars
+import psycopg
+import pyarrow
+import sqlalchemy
 from expect import *
 
 warnings.simplefilter("error", UserWarning)
