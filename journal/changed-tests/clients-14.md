@@ -12,3 +12,4 @@
 | `flight`, `rights` and `interrupted` | A fetch fails after a revocation, or a kill; the cursor is then closed | The same fetches fail; the cursor is not closed | ADBC now closes a prepared statement with the cursor, and that call rightly fails too |
 | `membership`, four tests | | The same | They pass the ledger handle that the functions now take |
 | `web`, the made-up nights | | The same | Their times are in UTC, as the page's now are |
+| `labtest.Rounds` | It counts the rounds of a site's first node | Those of all its nodes | Either node may take a drain's call. Its other users have one node at each site |

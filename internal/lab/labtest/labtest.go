@@ -262,17 +262,23 @@ func (c *Cluster) Fault(text string) (undo func()) {
 	}
 }
 
-// Rounds lists the rounds of consensus that a site's first node begins during a step. The cluster needs BRAID_LOG=debug.
+// Rounds lists the rounds of consensus that a site's nodes begin during a step. The cluster needs BRAID_LOG=debug.
 func (c *Cluster) Rounds(site piece.Site, step func()) (rounds []string) {
-	log := c.Nodes(string(site))[0].Log()
-	before, err := os.ReadFile(log)
-	c.Must(err)
+	logs := func() (all []string) {
+		for _, node := range c.Nodes(string(site)) {
+			log, err := os.ReadFile(node.Log())
+			c.Must(err)
+			all = append(all, string(log))
+		}
+		return all
+	}
+	before := logs()
 	step()
-	after, err := os.ReadFile(log)
-	c.Must(err)
-	for line := range strings.Lines(string(after[len(before):])) {
-		if _, round, found := strings.Cut(line, kv.RoundMessage); found {
-			rounds = append(rounds, round)
+	for i, after := range logs() {
+		for line := range strings.Lines(after[len(before[i]):]) {
+			if _, round, found := strings.Cut(line, kv.RoundMessage); found {
+				rounds = append(rounds, round)
+			}
 		}
 	}
 	return rounds

@@ -24,7 +24,7 @@ func abilities() map[sql.SqlInfo]any {
 		sql.SqlInfoSchemaTerm:                  "schema",
 		sql.SqlInfoProcedureTerm:               "macro",
 		sql.SqlInfoSupportsConvert:             map[int32][]int32{},
-		sql.SqlInfoDefaultTransactionIsolation: int32(0), // none
+		sql.SqlInfoDefaultTransactionIsolation: int64(0), // none
 	}
 	same := func(value any, ids ...sql.SqlInfo) {
 		for _, id := range ids {

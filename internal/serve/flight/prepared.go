@@ -110,6 +110,7 @@ func (s *server) CreatePreparedStatement(ctx context.Context, req flightsql.Acti
 }
 
 // describe gives no schemas for a query whose tables have yet to be loaded, since its job can wait for them.
+// Nor does it for one that fails with text in place of a parameter of unknown type, since ADBC's values have types of their own.
 func (s *server) describe(ctx context.Context, h handle) (rows, parameters *arrow.Schema, err error) {
 	query := h.SQL
 	if statement, err := ddl.Parse(query); err != nil || statement != nil && h.Parameters == 0 { // running it reports a mistake
@@ -144,7 +145,7 @@ func (s *server) describe(ctx context.Context, h handle) (rows, parameters *arro
 		}
 		return err
 	})
-	if err != nil && strings.Contains(err.Error(), api.ColumnsNotKnown) {
+	if said := fmt.Sprint(err); strings.Contains(said, api.ColumnsNotKnown) || h.Parameters > 0 && strings.Contains(said, "VARCHAR") {
 		return nil, nil, nil
 	}
 	return rows, parameters, err

@@ -8,17 +8,17 @@ import (
 	"braid/internal/lab/labtest"
 )
 
-// Two rounds fence out late copies of the call. One catches up with the ledger, and one looks for a removal by force meanwhile. The lead of the node's
+// Three rounds fence out late copies of the call. One catches up with the ledger, and one looks for a removal by force meanwhile. The lead of the node's
 // site catches up too, and reads the record of a log that has only two voters. A node's upkeep can only add rounds, so the count is that of the best try.
-func TestADrainWithNothingToDoTakesSixRoundsOfConsensus(t *testing.T) {
+func TestADrainWithNothingToDoTakesSevenRoundsOfConsensus(t *testing.T) {
 	t.Parallel()
 	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(1, 2), Env: []string{"BRAID_LOG=debug"}})
 	for i := range 3 {
 		c.Load("a", "t", fmt.Sprint(rows, " WHERE range % 3 = ", i))
 	}
-	c.Do("a", "drain", "a/1") // so a/0, whose rounds are counted, leads the site and takes every call
+	c.Do("a", "drain", "a/1")
 	labtest.Eventually(t, func() error {
-		if rounds := c.Rounds("a", func() { c.Do("a", "drain", "a/1") }); len(rounds) != 6 {
+		if rounds := c.Rounds("a", func() { c.Do("a", "drain", "a/1") }); len(rounds) != 7 {
 			return fmt.Errorf("it takes these rounds:\n%s", rounds)
 		}
 		return nil

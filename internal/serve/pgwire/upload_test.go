@@ -81,7 +81,7 @@ func testHeldValues(t *testing.T, c *labtest.Cluster) {
 		(2.5, 0.1::REAL, 1.005, 007, '2027-01-04 03:00+02'::TIMESTAMPTZ, '2027-01-04 03:00', '\x00ff'::bytea, {'a': 'x'', b: "', 'b': [0.1, NULL]}),
 		(2.5e0, 1e300, 1.26::DECIMAL(3, 1), true, '2027-01-04 03:00'::DATE, '2027-01-04 03:00+02'::TIMESTAMP, 'ab', {'a': 'NULL', 'b': []}),
 		(NULL::INT IS NULL, (2.6::INT)::DOUBLE, (-3), 'a' || 'b', DEFAULT, '2027-01-04 03:00:00.5+02'::timestamptz, NULL, NULL),
-		(('5'::INTEGER)::BIGINT, '-Infinity'::float, '1.5'::DECIMAL(2,1), ('a::b)')::VARCHAR, 'infinity', NULL::TEXT, '', NULL),
+		(('5'::INTEGER)::BIGINT, '-Infinity'::float, 1.5::DECIMAL(2,1), ('a::b)')::VARCHAR, 'infinity', NULL::TEXT, '', NULL),
 		(1 + 2, /* c */ 4, 1_000, E'a\tb' , NULL, NULL, NULL, NULL)`
 	for _, sql := range []string{
 		"SET TimeZone = 'Asia/Tokyo'", "CREATE TABLE direct " + columns, "INSERT INTO direct" + rows,

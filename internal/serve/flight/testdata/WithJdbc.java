@@ -5,6 +5,13 @@ import java.util.*;
 
 /** Uses Arrow's own JDBC driver, on the tables of flight_test.go. */
 public class WithJdbc {
+    static final List<PreparedStatement> prepared = new ArrayList<>();
+
+    static PreparedStatement prepare(Connection conn, String sql) throws SQLException {
+        prepared.add(conn.prepareStatement(sql));
+        return prepared.get(prepared.size() - 1);
+    }
+
     public static void main(String[] args) throws Exception {
         var env = System.getenv();
         var options = new Properties();
@@ -13,6 +20,9 @@ public class WithJdbc {
             queries(conn);
             writes(conn);
             metadata(conn.getMetaData());
+            for (var statement : prepared) { // the driver does not close them with their connection
+                statement.close();
+            }
         }
         System.out.println("ok");
     }
@@ -20,7 +30,7 @@ public class WithJdbc {
     static void queries(Connection conn) throws SQLException {
         same(rows(conn.createStatement().executeQuery("SELECT port, sum(kg) FROM crates GROUP BY 1 ORDER BY 1")), "[[kiel, 3], [riga, 4]]");
         same(rows(conn.createStatement().executeQuery("FROM crates WHERE kg < 0")), "[]");
-        var heavy = conn.prepareStatement("SELECT count(*) AS n FROM crates WHERE kg >= ? AND port <> ? AND day <= ?");
+        var heavy = prepare(conn, "SELECT count(*) AS n FROM crates WHERE kg >= ? AND port <> ? AND day <= ?");
         same(List.of(heavy.getParameterMetaData().getParameterCount(), heavy.getMetaData().getColumnName(1)), "[3, n]");
         heavy.setString(2, "it's");
         heavy.setDate(3, java.sql.Date.valueOf("2027-01-05"));
@@ -28,7 +38,7 @@ public class WithJdbc {
             heavy.setLong(1, kg);
             same(rows(heavy.executeQuery()), "[[" + (3 - kg / 2) + "]]");
         }
-        var times = conn.prepareStatement("SELECT (?::TIME)::TEXT, epoch_ms(?::TIMESTAMPTZ)");
+        var times = prepare(conn, "SELECT (?::TIME)::TEXT, epoch_ms(?::TIMESTAMPTZ)");
         times.setTime(1, Time.valueOf("03:04:05"));
         times.setTimestamp(2, new Timestamp(1_800_000_000_006L));
         same(rows(times.executeQuery()), "[[03:04:05, 1800000000006]]");
@@ -44,7 +54,7 @@ public class WithJdbc {
         conn.createStatement().execute("CREATE SCHEMA shop");
         conn.createStatement().execute("CREATE TABLE shop.sales (id INT, price DECIMAL(9, 2), seen TIMESTAMP, paid BOOLEAN, kg DOUBLE)");
         conn.createStatement().execute("INSERT INTO shop.sales (id) VALUES (0)");
-        var insert = conn.prepareStatement("INSERT INTO shop.sales VALUES (?, ?, ?, ?, ?)");
+        var insert = prepare(conn, "INSERT INTO shop.sales VALUES (?, ?, ?, ?, ?)");
         for (int id : List.of(1, 2)) {
             insert.setInt(1, id);
             insert.setBigDecimal(2, new BigDecimal("-1.25").setScale(9));
@@ -54,7 +64,7 @@ public class WithJdbc {
             insert.addBatch();
         }
         insert.executeBatch();
-        var update = conn.prepareStatement("UPDATE shop.sales SET kg = ? WHERE id = ?");
+        var update = prepare(conn, "UPDATE shop.sales SET kg = ? WHERE id = ?");
         update.setDouble(1, 0.1);
         update.setInt(2, 2);
         same(update.executeUpdate(), "1");
@@ -77,8 +87,8 @@ public class WithJdbc {
         var failures = new ArrayList<String>();
         for (var method : DatabaseMetaData.class.getMethods()) {
             try {
-                if (method.getParameterCount() == 0) {
-                    method.invoke(meta);
+                if (method.getParameterCount() == 0 && method.invoke(meta) instanceof ResultSet found) {
+                    rows(found);
                 }
             } catch (InvocationTargetException failure) {
                 if (!(failure.getCause() instanceof SQLFeatureNotSupportedException || failure.getCause() instanceof UnsupportedOperationException)) {
