@@ -11,26 +11,19 @@ import (
 )
 
 // MergeMembership records whatever a mesh knows and the ledger does not, and gives all that the ledger then has.
+// With a local handle, it asks the leader only if it has something to record.
 func MergeMembership(ctx context.Context, l *Ledger, known core.Membership) (merged core.Membership, err error) {
-	err = l.update(ctx, func(t *Txn) (err error) {
-		merged, err = mergeMembership(t, known)
+	merge := func(t *Txn) (err error) {
+		if merged.Sites, err = mergeSites(t, known.Sites); err == nil {
+			merged.StatusChanges, err = core.MergeStatusChanges(t.CoreTxn, known.StatusChanges)
+		}
 		return err
-	})
-	return merged, err
-}
-
-// PeekMembership is MergeMembership without its write, and reports whether that has anything to record.
-func PeekMembership(ctx context.Context, l *Ledger, known core.Membership) (merged core.Membership, due bool, err error) {
-	due, err = view(ctx, l, func(t *Txn) (_ bool, err error) {
-		merged, err = mergeMembership(t, known)
-		return len(t.Writes) > 0, err
-	})
-	return merged, due, err
-}
-
-func mergeMembership(t *Txn, known core.Membership) (merged core.Membership, err error) {
-	if merged.Sites, err = mergeSites(t, known.Sites); err == nil {
-		merged.StatusChanges, err = core.MergeStatusChanges(t.CoreTxn, known.StatusChanges)
+	}
+	if current := *l; l.Store.Local {
+		current.Store.Local = false
+		err = current.updateIfDue(ctx, merge)
+	} else {
+		err = l.update(ctx, merge)
 	}
 	return merged, err
 }

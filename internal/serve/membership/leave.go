@@ -13,7 +13,6 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
-	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 )
 
@@ -49,13 +48,8 @@ func reconciled(ctx context.Context, d *Manager) (glimpse, error) {
 	if err != nil {
 		return g, err
 	}
-	merged, due, err := tabledb.PeekMembership(ctx, &g.book.TableDB, inMesh(d))
-	if err != nil {
-		return g, err
-	} else if !due && !slices.ContainsFunc(merged.StatusChanges, func(c mesh.StatusChange) bool { return c != g.statusChanges[c.Name].StatusChange }) {
-		enact(d, merged)
-		return g, nil
-	} else if err := reconcile(ctx, d); err != nil {
+	merged, err := reconcile(ctx, d, g.book)
+	if err != nil || !slices.ContainsFunc(merged.StatusChanges, func(c mesh.StatusChange) bool { return c != g.statusChanges[c.Name].StatusChange }) {
 		return g, err
 	}
 	return glimpseOf(ctx, d.Ledger)
@@ -95,7 +89,7 @@ func (d *Manager) Drain(ctx context.Context, name Name, heir piece.Site) (obstac
 		}
 		return d.Obstacles(ctx, name)
 	}
-	return obstaclesOfDrain(ctx, d, g, name)
+	return g.obstaclesOfDrain(ctx, d, name)
 }
 
 // Obstacles says what stands in the way of removing a draining node or site. It fails if the drain has been undone, and never begins one.
@@ -104,10 +98,10 @@ func (d *Manager) Obstacles(ctx context.Context, name Name) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return obstaclesOfDrain(ctx, d, g, name)
+	return g.obstaclesOfDrain(ctx, d, name)
 }
 
-func obstaclesOfDrain(ctx context.Context, d *Manager, g glimpse, name Name) ([]string, error) {
+func (g glimpse) obstaclesOfDrain(ctx context.Context, d *Manager, name Name) ([]string, error) {
 	drained := g.statusChanges[string(name)]
 	switch {
 	case drained.Standing == mesh.Removed, d.Mesh.Standing(piece.Node(name)) == mesh.Removed:

@@ -10,6 +10,7 @@ import (
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
+	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
@@ -20,17 +21,13 @@ func inMesh(d *Manager) core.Membership {
 }
 
 // reconcile gives this node's mesh and the ledger what only the other knows. Every drain and removal begins with it, and may then go by the ledger.
-func reconcile(ctx context.Context, d *Manager) error {
-	merged, err := tabledb.MergeMembership(ctx, &d.Ledger.TableDB, inMesh(d))
+func reconcile(ctx context.Context, d *Manager, book *ledger.Ledger) (core.Membership, error) {
+	merged, err := tabledb.MergeMembership(ctx, &book.TableDB, inMesh(d))
 	if err == nil {
-		enact(d, merged)
+		d.Mesh.Enact(merged.StatusChanges...) // first, so that no removed site is added
+		mesh.AddSites(d.Mesh, merged.Sites...)
 	}
-	return err
-}
-
-func enact(d *Manager, merged core.Membership) {
-	d.Mesh.Enact(merged.StatusChanges...) // first, so that no removed site is added
-	mesh.AddSites(d.Mesh, merged.Sites...)
+	return merged, err
 }
 
 // Lead is the manager's duties at a site's lead. It keeps the mesh and the ledger agreed, has the tables forget
@@ -63,7 +60,7 @@ func keepReconciled(ctx context.Context, d *Manager, recorded <-chan struct{}) {
 	for ctx.Err() == nil {
 		changed := d.Mesh.Changed()
 		if now := inMesh(d); !slices.Equal(now.Sites, agreed.Sites) || !slices.Equal(now.StatusChanges, agreed.StatusChanges) {
-			if err := reconcile(ctx, d); err != nil {
+			if _, err := reconcile(ctx, d, d.Ledger); err != nil {
 				if ctxtime.Sleep(ctx, askLimit) {
 					slog.Warn("cannot record the cluster's sites and who is leaving; will try again", "err", err)
 				}

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/base/ddl"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -60,7 +61,7 @@ func parseIn(t *transaction, sql string) (command, error) {
 	if t != nil {
 		if statement, err := ddl.Parse(sql); err == nil && isRows(statement) {
 			return command{changes: statement.Tag(), run: func(s *session, ctx context.Context) (*result, error) {
-				count, err := addRows(ctx, s, statement, func(c *change, places []int) error { return c.rows.addValues(ctx, s, places, statement.Write.Values) })
+				count, err := step{Statement: statement}.addRows(ctx, s, func(c *change, places []int) error { return c.rows.addValues(ctx, s, places, statement.Write.Values) })
 				return &result{tag: fmt.Sprint("INSERT 0 ", count)}, err
 			}}, nil
 		}
@@ -89,16 +90,16 @@ func isRows(statement *ddl.Statement) bool {
 	return true
 }
 
-// changeOf gives the transaction's change for one more statement. Outside a transaction it gives a new one.
-func changeOf(ctx context.Context, s *session) (*change, error) {
-	c := s.transaction.pending()
+// nextChange gives the transaction's change for one more statement. Outside a transaction it gives a new one.
+func (t *transaction) nextChange(ctx context.Context, cluster *client.Client) (*change, error) {
+	c := t.pending()
 	if c == nil {
-		defined, err := s.client.Catalog(ctx, &api.CatalogRequest{DefinedOnly: true, Current: true})
+		defined, err := cluster.Catalog(ctx, &api.CatalogRequest{DefinedOnly: true, Current: true})
 		if err != nil {
 			return nil, err
 		}
-		if c = (&change{defined: defined.Relations}); s.transaction != nil {
-			s.transaction.change = c
+		if c = (&change{defined: defined.Relations}); t != nil {
+			t.change = c
 		}
 	}
 	c.steps++
@@ -106,15 +107,15 @@ func changeOf(ctx context.Context, s *session) (*change, error) {
 }
 
 // addRows has a function add rows to the table of an INSERT. Places says which of its columns their values are for.
-func addRows(ctx context.Context, s *session, insert *ddl.Statement, add func(c *change, places []int) error) (count int, err error) {
-	if err := mayChange(ctx, s, insert); err != nil {
+func (st step) addRows(ctx context.Context, s *session, add func(c *change, places []int) error) (count int, err error) {
+	if err := st.admit(ctx, s); err != nil {
 		return 0, err
 	}
-	c, err := changeOf(ctx, s)
+	c, err := s.transaction.nextChange(ctx, s.client)
 	if err != nil {
 		return 0, err
 	}
-	places, err := c.fill(s, insert)
+	places, err := c.fill(s, st.Statement)
 	if err != nil {
 		return 0, unlessSentBefore(ctx, s, err)
 	}
@@ -128,13 +129,13 @@ func addRows(ctx context.Context, s *session, insert *ddl.Statement, add func(c 
 }
 
 // hold adds any other statement to the transaction. The tag of a write has no count, since that is not known yet.
-func hold(ctx context.Context, s *session, st step) (*result, error) {
+func (st step) hold(ctx context.Context, s *session) (*result, error) {
 	empties := st.Verb == ddl.Truncate || st.Verb == ddl.Delete && st.Write.On == "" && st.Write.Source == ""
 	if st.Write != nil && st.Verb != ddl.Insert && !empties {
 		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not say how many rows it changes before COMMIT; "+
 			"end the block, or turn on your driver's autocommit", st.Tag())
 	}
-	c, err := changeOf(ctx, s)
+	c, err := s.transaction.nextChange(ctx, s.client)
 	if err != nil {
 		return nil, err
 	}
@@ -189,19 +190,9 @@ func (c *change) at(key ddl.Key) *catalog.Relation {
 	return nil
 }
 
-// schemasFor gives the statement's own schema, or else those of a path.
-func schemasFor(s *session, statement *ddl.Statement, path []string) []string {
-	if statement.Schema == ddl.Temporary {
-		return []string{s.temporary}
-	} else if statement.Schema != "" {
-		return []string{statement.Schema}
-	}
-	return ddl.SearchPath(path)
-}
-
 // find gives the table that a statement names.
 func (c *change) find(s *session, statement *ddl.Statement) (*catalog.Relation, error) {
-	for _, schema := range schemasFor(s, statement, searchPath(s)) {
+	for _, schema := range s.temporary.schemasFor(statement, s.temporary.before(s.settings)) {
 		if found := c.at(ddl.KeyOf(ddl.Table, schema, statement.Name)); found != nil && found.Kind != catalog.Table {
 			return nil, errorf(badQuery, "%s: %s is a view", statement.Tag(), keyOf(found))
 		} else if found != nil {
@@ -254,10 +245,10 @@ func (c *change) drop(s *session, statement *ddl.Statement) error {
 }
 
 func (c *change) create(ctx context.Context, s *session, statement *ddl.Statement) error {
-	schemas := schemasFor(s, statement, s.settings.searchPath())
+	schemas := s.temporary.schemasFor(statement, s.settings.searchPath())
 	home := slices.IndexFunc(schemas, func(schema string) bool {
 		key := ddl.KeyOf(ddl.Schema, schema, "")
-		return key.Schema == ddl.Public || schema == s.temporary || c.at(key) != nil
+		return key.Schema == ddl.Public || schema == s.temporary.name || c.at(key) != nil
 	})
 	if home < 0 {
 		return errorf(noSchema, "there is no schema %s; make it with CREATE SCHEMA", statement.Schema)
@@ -373,8 +364,7 @@ func (c *change) shown(all []catalog.Relation) []catalog.Relation {
 var errStaleRead = errorf(inTransaction, "this query could not see what its transaction has changed, since that takes effect only at COMMIT; commit first")
 
 // refuseStaleRead lets a query that follows a change read the catalog, if that shows the change, but no table.
-func refuseStaleRead(ctx context.Context, s *session, query string) error {
-	c := s.transaction.pending()
+func (c *change) refuseStaleRead(ctx context.Context, s *session, query string) error {
 	if c == nil {
 		return nil
 	}
@@ -402,7 +392,7 @@ func (c *change) commit(ctx context.Context, s *session) (err error) {
 		}
 		st = c.statement(rows)
 	}
-	_, err = s.define(ctx, *st)
+	_, err = st.carryOut(ctx, s)
 	return err
 }
 

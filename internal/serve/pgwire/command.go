@@ -309,7 +309,7 @@ func parseDiscard(p *parser) command {
 		p.need("all")
 	}
 	return command{run: func(s *session, ctx context.Context) (*result, error) {
-		if dropTemporary(ctx, s); onlyTemporary {
+		if s.temporary.drop(ctx); onlyTemporary {
 			return &result{tag: "DISCARD"}, nil
 		}
 		clear(s.statements)

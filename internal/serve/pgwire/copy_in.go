@@ -34,12 +34,12 @@ func copyInCommand(p *parser, table, columns string, f copyFormat) command {
 		p.fail(badSyntax, "COPY: write a table's name, perhaps its columns, and then FROM STDIN")
 	}
 	return command{changes: "COPY", run: func(s *session, ctx context.Context) (*result, error) {
-		count, err := addRows(ctx, s, insert, func(c *change, places []int) error { return copyIn(ctx, s, &c.rows, places, f) })
+		count, err := step{Statement: insert}.addRows(ctx, s, func(c *change, places []int) error { return c.rows.copyIn(ctx, s, places, f) })
 		return &result{tag: fmt.Sprint("COPY ", count)}, err
 	}}
 }
 
-func copyIn(ctx context.Context, s *session, u *upload, places []int, f copyFormat) error {
+func (u *upload) copyIn(ctx context.Context, s *session, places []int, f copyFormat) error {
 	if err := s.words.Reserve(ctx, maxCopyData); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func copyIn(ctx context.Context, s *session, u *upload, places []int, f copyForm
 	for err == nil {
 		var fields [][]byte
 		if fields, err = next(in); err == nil {
-			err = errors.Join(context.Cause(ctx), addFields(ctx, s, u, places, fields, f.format == "binary"))
+			err = errors.Join(context.Cause(ctx), u.addFields(ctx, s, places, fields, f.format == "binary"))
 		}
 	}
 	// After an error, more long messages may come. After a mark of the end, the client can still give up.
@@ -70,7 +70,7 @@ func copyIn(ctx context.Context, s *session, u *upload, places []int, f copyForm
 	return err
 }
 
-func addFields(ctx context.Context, s *session, u *upload, places []int, fields [][]byte, isBinary bool) (err error) {
+func (u *upload) addFields(ctx context.Context, s *session, places []int, fields [][]byte, isBinary bool) (err error) {
 	if len(fields) != len(places) {
 		return errorf(badCopy, "COPY has %d columns, and row %d has %d values", len(places), u.count+1, len(fields))
 	}

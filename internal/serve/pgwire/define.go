@@ -44,12 +44,12 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	}
 	c := command{changes: statement.Tag(), sent: &sent, run: func(s *session, ctx context.Context) (*result, error) {
 		st := step{statement, sent, sql, runs}
-		if err := mayChange(ctx, s, statement); err != nil {
+		if err := st.admit(ctx, s); err != nil {
 			return nil, err
 		} else if s.transaction != nil {
-			return hold(ctx, s, st)
+			return st.hold(ctx, s)
 		}
-		return s.define(ctx, st)
+		return st.carryOut(ctx, s)
 	}}
 	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
 		c.inner = runs
@@ -94,24 +94,24 @@ type step struct {
 	sql, query string
 }
 
-// mayChange refuses a statement that the session may not make, and gives the session its own schema if that needs one.
-func mayChange(ctx context.Context, s *session, statement *ddl.Statement) error {
+// admit refuses a statement that the session may not make, and gives the session its own schema if that needs one.
+func (st step) admit(ctx context.Context, s *session) error {
 	if s.transaction != nil && s.transaction.failed {
-		return errorf(failedTransaction, "%s cannot run, since an earlier statement of this transaction has failed; roll it back", statement.Tag())
+		return errorf(failedTransaction, "%s cannot run, since an earlier statement of this transaction has failed; roll it back", st.Tag())
 	}
 	for _, guard := range []string{readOnlySetting, localReadOnlySetting} {
 		if s.settings[guard] == "on" {
-			return errorf(readOnly, "%s cannot run while %s is on", statement.Tag(), guard)
+			return errorf(readOnly, "%s cannot run while %s is on", st.Tag(), guard)
 		}
 	}
-	if statement.Schema == ddl.Temporary && s.temporary == "" {
-		return createTemporary(ctx, s)
+	if st.Schema == ddl.Temporary && s.temporary.name == "" {
+		return s.temporary.create(ctx)
 	}
 	return nil
 }
 
-// define carries out a statement, which takes effect at once and for good.
-func (s *session) define(ctx context.Context, st step) (*result, error) {
+// carryOut runs a statement, which takes effect at once and for good.
+func (st step) carryOut(ctx context.Context, s *session) (*result, error) {
 	sent, query := st.sent, st.query
 	s.defining = true
 	sql, err := s.withExactLiterals(ctx, st.sql, query)
@@ -152,7 +152,7 @@ func isWrite(sql string) bool {
 
 func explainCommand(sql string) command {
 	return command{givesRows: true, inner: sql, run: func(s *session, ctx context.Context) (*result, error) {
-		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: searchPath(s), TimeZone: s.settings.zone()})
+		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: s.temporary.before(s.settings), TimeZone: s.settings.zone()})
 		if err != nil {
 			return nil, err
 		}

@@ -13,7 +13,7 @@ import (
 
 func showGrants(on ddl.Definition) command {
 	return command{givesRows: true, run: func(s *session, ctx context.Context) (*result, error) {
-		grants, err := client.Grants(ctx, s.client, &api.GrantsRequest{Schema: on.Schema, Table: on.Name, SearchPath: searchPath(s)})
+		grants, err := client.Grants(ctx, s.client, &api.GrantsRequest{Schema: on.Schema, Table: on.Name, SearchPath: s.temporary.before(s.settings)})
 		if err != nil {
 			return nil, err
 		}

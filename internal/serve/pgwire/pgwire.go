@@ -129,7 +129,8 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	defer session.client.Close()
-	defer dropTemporary(ctx, session)
+	session.temporary = temporarySchema{client: session.client, user: session.user, prefix: temporaryPrefix(s.Address), inUse: &s.temporaries}
+	defer session.temporary.drop(ctx)
 	secret := rand.Text()[:8] // 40 bits, in the key's two fields
 	session.process = binary.BigEndian.Uint32([]byte(secret))
 	s.sessions.Store(secret, session)

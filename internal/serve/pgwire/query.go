@@ -21,7 +21,7 @@ import (
 // exactQuery is withExactLiterals and then query. A session's first look at the catalog takes round trips. If that can only
 // refuse the query, for a string in one of its views, then the job runs meanwhile. No row is sent before both have ended.
 func (s *session) exactQuery(ctx context.Context, sql string) (*rows, error) {
-	if err := refuseStaleRead(ctx, s, sql); err != nil {
+	if err := s.transaction.pending().refuseStaleRead(ctx, s, sql); err != nil {
 		return nil, err
 	}
 	if !s.caughtUp && len(changeableStrings(sql)) == 0 && !mayLoseDigits(sql) {
@@ -182,7 +182,7 @@ func (s *session) checkToken(ctx context.Context) error {
 
 // localQuery gathers what package catalog needs to run or describe a query. The caller releases s.listing.
 func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Reads) (catalog.Query, error) {
-	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone(), SearchPath: searchPath(s)}
+	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone(), SearchPath: s.temporary.before(s.settings)}
 	if reads.Source == catalog.Nothing {
 		return q, nil
 	}
@@ -198,7 +198,7 @@ func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Read
 	q, err := WithRelations(ctx, s.client, q, reads.Source, !s.caughtUp)
 	s.caughtUp = s.caughtUp || err == nil
 	if reads.Source == catalog.Catalog {
-		q.Relations = s.transaction.pending().shown(withoutOthersTemporary(s, q.Relations))
+		q.Relations = s.transaction.pending().shown(s.temporary.withoutOthers(q.Relations))
 	}
 	return q, err
 }
@@ -222,7 +222,7 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 
 // finishJob runs a job with the session's settings, and passes on its warnings.
 func (s *session) finishJob(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
-	req.AllowPartial, req.TimeZone, req.SearchPath = s.settings[partialSetting] == "on", s.settings.zone(), searchPath(s)
+	req.AllowPartial, req.TimeZone, req.SearchPath = s.settings[partialSetting] == "on", s.settings.zone(), s.temporary.before(s.settings)
 	s.words.Release() // the job may wait for hours
 	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {
@@ -256,7 +256,7 @@ func (s *session) askCluster(ctx context.Context, sql string) (*rows, error) {
 
 func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {
 	connected, stop := s.wire.whileConnected(ctx)
-	parts, err := spooling(s).Query(connected, &api.SubmitRequest{Sql: sql, TimeZone: s.settings.zone(), SearchPath: searchPath(s)})
+	parts, err := spooling(s).Query(connected, &api.SubmitRequest{Sql: sql, TimeZone: s.settings.zone(), SearchPath: s.temporary.before(s.settings)})
 	if stop(); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ type session struct {
 	client      *client.Client
 	token, user string
 	process     uint32
-	temporary   string // its own schema, once it has one
+	temporary   temporarySchema
 	decoder     value.Decoder
 
 	statements map[string]*statement

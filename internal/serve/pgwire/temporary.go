@@ -10,57 +10,87 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/base/ddl"
 	"braid/internal/serve/pgwire/catalog"
 )
 
-func searchPath(s *session) []string {
-	if s.temporary == "" {
-		return s.settings.searchPath()
-	}
-	return append([]string{s.temporary}, s.settings.searchPath()...)
+// A temporarySchema has no name until the connection first needs it.
+type temporarySchema struct {
+	name   string
+	client *client.Client
+	user   string
+	// prefix begins the names of all that this node makes, and inUse has those of its open connections.
+	prefix string
+	inUse  *sync.Map
 }
 
-// createTemporary also drops the schemas that this node made for the user and has forgotten, as it does when it is killed.
-func createTemporary(ctx context.Context, s *session) error {
-	prefix := fmt.Sprintf("%s_%08x_", ddl.Temporary, crc32.ChecksumIEEE([]byte(s.Address)))
-	defined, err := s.client.Catalog(ctx, &api.CatalogRequest{DefinedOnly: true})
+func temporaryPrefix(address string) string {
+	return fmt.Sprintf("%s_%08x_", ddl.Temporary, crc32.ChecksumIEEE([]byte(address)))
+}
+
+// before gives the whole search path.
+func (t *temporarySchema) before(chosen settings) []string {
+	if t.name == "" {
+		return chosen.searchPath()
+	}
+	return append([]string{t.name}, chosen.searchPath()...)
+}
+
+// schemasFor gives a statement's own schema, or else those of a path.
+func (t *temporarySchema) schemasFor(statement *ddl.Statement, path []string) []string {
+	if statement.Schema == ddl.Temporary {
+		return []string{t.name}
+	} else if statement.Schema != "" {
+		return []string{statement.Schema}
+	}
+	return ddl.SearchPath(path)
+}
+
+// create also drops the schemas that this node made for the user and has forgotten, as it does when it is killed.
+func (t *temporarySchema) create(ctx context.Context) error {
+	defined, err := t.client.Catalog(ctx, &api.CatalogRequest{DefinedOnly: true})
 	if err != nil {
 		return err
 	}
 	for _, r := range defined.Relations {
-		if _, inUse := s.temporaries.Load(r.Schema); r.Kind == api.Relation_SCHEMA && r.Owner == s.user && strings.HasPrefix(r.Schema, prefix) && !inUse {
-			dropSchema(ctx, s, r.Schema)
+		if _, inUse := t.inUse.Load(r.Schema); r.Kind == api.Relation_SCHEMA && r.Owner == t.user && strings.HasPrefix(r.Schema, t.prefix) && !inUse {
+			t.dropNamed(ctx, r.Schema)
 		}
 	}
-	name := prefix + strings.ToLower(rand.Text()[:10])
-	s.temporaries.Store(name, nil)
-	if _, err := s.finishJob(ctx, &api.SubmitRequest{Sql: "CREATE SCHEMA " + name}); err != nil {
-		s.temporaries.Delete(name)
+	name := t.prefix + strings.ToLower(rand.Text()[:10])
+	t.inUse.Store(name, nil)
+	job, err := t.client.Run(ctx, &api.SubmitRequest{Sql: "CREATE SCHEMA " + name}, nil)
+	if err == nil {
+		err = failureOf(job)
+	}
+	if err != nil {
+		t.inUse.Delete(name)
 		return err
 	}
-	s.temporary = name
+	t.name = name
 	return nil
 }
 
-// dropTemporary is for the connection's end, and for DISCARD.
-func dropTemporary(ctx context.Context, s *session) {
-	if s.temporary != "" {
-		dropSchema(ctx, s, s.temporary)
-		s.temporaries.Delete(s.temporary)
-		s.temporary = ""
+// drop is for the connection's end, and for DISCARD.
+func (t *temporarySchema) drop(ctx context.Context) {
+	if t.name != "" {
+		t.dropNamed(ctx, t.name)
+		t.inUse.Delete(t.name)
+		t.name = ""
 	}
 }
 
-// dropSchema leaves a schema that it cannot drop to the user's next CREATE TEMP at this node.
-func dropSchema(ctx context.Context, s *session, name string) {
-	if _, err := s.client.Run(ctx, &api.SubmitRequest{Sql: "DROP SCHEMA IF EXISTS " + name + " CASCADE"}, nil); err != nil {
+// dropNamed leaves a schema that it cannot drop to the user's next CREATE TEMP at this node.
+func (t *temporarySchema) dropNamed(ctx context.Context, name string) {
+	if _, err := t.client.Run(ctx, &api.SubmitRequest{Sql: "DROP SCHEMA IF EXISTS " + name + " CASCADE"}, nil); err != nil {
 		slog.Info("drop a connection's temporary schema", "schema", name, "err", err)
 	}
 }
 
-func withoutOthersTemporary(s *session, all []catalog.Relation) []catalog.Relation {
-	return slices.DeleteFunc(all, func(r catalog.Relation) bool { return ddl.IsTemporary(r.Schema) && r.Schema != s.temporary })
+func (t *temporarySchema) withoutOthers(all []catalog.Relation) []catalog.Relation {
+	return slices.DeleteFunc(all, func(r catalog.Relation) bool { return ddl.IsTemporary(r.Schema) && r.Schema != t.name })
 }

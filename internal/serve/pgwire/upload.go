@@ -285,7 +285,7 @@ func (u *upload) stage(ctx context.Context, s *session, c *change) (queries []st
 	} else if len(u.chunks) == 1 && c.size()+len(u.query(nil)) < chunkBytes {
 		return []string{u.query(u.chunks[0])}, discard, nil
 	}
-	guard, err := guardOf(ctx, s, c)
+	guard, err := c.guard(ctx, s.client)
 	if err != nil {
 		return nil, discard, err
 	}
@@ -314,9 +314,9 @@ func discardAll(c *client.Client, jobs []*api.Job) {
 	}
 }
 
-// guardOf gives a condition that has a chunk's job read the table, if not everyone may. Its rows are then as closed as the table's.
-func guardOf(ctx context.Context, s *session, c *change) (string, error) {
-	grants, err := client.Grants(ctx, s.client, &api.GrantsRequest{Schema: c.table.Schema, Table: c.table.Name})
+// guard gives a condition that has a chunk's job read the table, if not everyone may. Its rows are then as closed as the table's.
+func (c *change) guard(ctx context.Context, cluster *client.Client) (string, error) {
+	grants, err := client.Grants(ctx, cluster, &api.GrantsRequest{Schema: c.table.Schema, Table: c.table.Name})
 	if connect.CodeOf(err) == connect.CodeNotFound { // a new name, with no grants
 		return "", nil
 	} else if err != nil || slices.ContainsFunc(grants, func(g *api.Grant) bool { return g.User == "" }) {
