@@ -22,3 +22,13 @@ A slice job has no budget while a link is unmeasured, since homes are chosen by 
 
 **Costs and limits.** A site with under 1 MiB to send probes no new link, so such a job may put a piece on a very slow one. That was not measured.
 The budget holds for each round of probes, and a long job repeats them as rates grow stale. Memory is as it was: the largest node had 200 to 300 MB at 20 sites, where the target is 150 MB at 64.
+
+## Measuring a link again
+
+A small warm night was said to send 10 of its 44 MB as probes and filler. With filler logged, `warehouse.py --form small --mode copies --seed 7313` showed that to be **a wrong guess** for the night itself.
+Of its 23.2 MB, parcels were 12.8, filler 0.4, the ledger and calls 3.4, and the rest framing, packet headers and acknowledgements. The two earlier nights and the days had 23 MB of filler beside 154 of parcels.
+
+Each round of probes could cost as much as the exchange that called for it. Links that have a rate now get an eighth of that, the slowest first, since those cost least and traffic avoids them. Unmeasured links are paid for as before.
+An exchange that fills a site's links for four seconds still pays for all of them, so a cold night is unchanged: 8 MB of filler before and after.
+
+`braid cost` shows the filler under the job that had the most to send. It is kept apart from the job's own bytes, since those decide its egress limit and which slices are made.

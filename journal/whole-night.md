@@ -1,7 +1,9 @@
 # Planning the whole night
 
+**Later:** [the slower night had another cause](cold-regression.md), and the three changes are in the product again. The rest is as it was written.
+
 **Conclusion. A miss, and none of it is in the product.** Three changes made `backlog --scale 2` take 0.90 of its time in the simulator. On real processes a commit with them was **slower than c29452b6,
-by 0, 9 and 13%,** and sent 7% more bytes. So they were taken out again, and are kept in `whole-night-asking.patch`. The target was 1.4 times as fast.
+by 0, 9 and 13%,** and sent 7% more bytes. So they were taken out again, and were kept as a patch. The target was 1.4 times as fast.
 One program over all open jobs, with shares of each link, was not built. Its cheaper forms lost in the simulator.
 
 ## The real runs
@@ -47,7 +49,7 @@ Ratios are geometric means over the seeds, with their standard errors. Runs that
 
 Those three add up to half of the first row, which also has the other changes that were made meanwhile. The constants were chosen on seeds 1, 2, 5 and 6.
 
-These lost, or gained nothing. `whole-night-trials.patch` has their switches, on top of the other patch, but was made at an earlier commit. Each ratio is over the same code without that option, on four to eight seeds.
+These lost, or gained nothing. `whole-night-trials.patch` has their switches, on top of the three changes, but was made at an earlier commit. Each ratio is over the same code without that option, on four to eight seeds.
 
 | Option | Time | Note |
 |---|---|---|
