@@ -5157,7 +5157,8 @@ type TextOptions struct {
 	// Set for --duplicates skip.
 	SkipDuplicates bool `protobuf:"varint,421,opt,name=skip_duplicates,json=skipDuplicates,proto3" json:"skip_duplicates,omitempty"`
 	// No flag: the files were loaded before, and are read again to heal that load.
-	Accepted      bool `protobuf:"varint,422,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted      bool   `protobuf:"varint,422,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	NumberFormat  string `protobuf:"bytes,423,opt,name=number_format,json=numberFormat,proto3" json:"number_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5295,6 +5296,13 @@ func (x *TextOptions) GetAccepted() bool {
 		return x.Accepted
 	}
 	return false
+}
+
+func (x *TextOptions) GetNumberFormat() string {
+	if x != nil {
+		return x.NumberFormat
+	}
+	return ""
 }
 
 type AttachResponse struct {
@@ -11247,7 +11255,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x03\n" +
 	"\vTextOptions\x12\x1c\n" +
 	"\tdelimiter\x18\x01 \x01(\tR\tdelimiter\x12\x14\n" +
 	"\x05quote\x18\x02 \x01(\tR\x05quote\x12\x16\n" +
@@ -11265,7 +11273,8 @@ const file_braid_proto_rawDesc = "" +
 	"\vmax_rejects\x18\xa4\x03 \x01(\tR\n" +
 	"maxRejects\x12(\n" +
 	"\x0fskip_duplicates\x18\xa5\x03 \x01(\bR\x0eskipDuplicates\x12\x1b\n" +
-	"\baccepted\x18\xa6\x03 \x01(\bR\baccepted\"\xa0\x01\n" +
+	"\baccepted\x18\xa6\x03 \x01(\bR\baccepted\x12$\n" +
+	"\rnumber_format\x18\xa7\x03 \x01(\tR\fnumberFormat\"\xa0\x01\n" +
 	"\x0eAttachResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
 	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +

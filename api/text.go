@@ -8,7 +8,7 @@ func (o *TextOptions) Options() textfile.Options {
 		Delimiter: o.GetDelimiter(), Quote: o.GetQuote(), Escape: o.GetEscape(), Encoding: o.GetEncoding(),
 		Nulls: o.GetNulls(), Columns: o.GetColumns(), Header: o.GetHeader(), DateFormats: o.GetDateFormats(),
 		Format: o.GetFormat(), Exclude: o.GetExclude(), Comment: o.GetComment(), TrustRows: o.GetTrustRows(),
-		MaxRejects: o.GetMaxRejects(), SkipDuplicates: o.GetSkipDuplicates(), Accepted: o.GetAccepted(),
+		MaxRejects: o.GetMaxRejects(), SkipDuplicates: o.GetSkipDuplicates(), Accepted: o.GetAccepted(), NumberFormat: o.GetNumberFormat(),
 	}
 }
 
@@ -18,6 +18,6 @@ func TextOptionsOf(o textfile.Options) *TextOptions {
 		Delimiter: o.Delimiter, Quote: o.Quote, Escape: o.Escape, Encoding: o.Encoding,
 		Nulls: o.Nulls, Columns: o.Columns, Header: o.Header, DateFormats: o.DateFormats,
 		Format: o.Format, Exclude: o.Exclude, Comment: o.Comment, TrustRows: o.TrustRows,
-		MaxRejects: o.MaxRejects, SkipDuplicates: o.SkipDuplicates, Accepted: o.Accepted,
+		MaxRejects: o.MaxRejects, SkipDuplicates: o.SkipDuplicates, Accepted: o.Accepted, NumberFormat: o.NumberFormat,
 	}
 }

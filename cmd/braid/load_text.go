@@ -27,6 +27,7 @@ func textFlags(cmd *cobra.Command) func() (*api.TextOptions, error) {
 	// journal/strict-reading.md.
 	flags.BoolVar(&text.Header, "header", false, "the first line is a header, though it looks like values or --columns replaces it")
 	flags.StringArrayVar(&text.DateFormats, "date-format", nil, "a `format` such as %d/%m/%Y, for dates that do not begin with the year; may be repeated")
+	flags.StringVar(&text.NumberFormat, "number-format", "", "the `number` 1234.5 as the CSV files would write it, such as '1.234,5' or '1,234.5'")
 	// This loads valid files that look mistaken. It is off because a total or a title would count as a row, so turn it on
 	// only for a source whose refusal you have looked into. See journal/doubtful-files.md.
 	flags.BoolVar(&text.TrustRows, "trust-rows", false, "read files as they are written, though a line looks like a title, units or a total, or a file looks cut short")

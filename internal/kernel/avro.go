@@ -139,7 +139,9 @@ func (c clerk) writeAsParquet(v *Conversion, path, to string) (piece.File, error
 		return piece.File{}, err
 	}
 	if err := receive(pipe, to, sum, func() error {
-		return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", scan.query, sqltext.Quote(pipe), options), scan.source)
+		return c.withGroupsByBytes(func(byBytes string) error {
+			return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s%s)", scan.query, sqltext.Quote(pipe), options, byBytes), scan.source)
+		})
 	}); err != nil {
 		return piece.File{}, err
 	}

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -24,6 +25,8 @@ const (
 	smallRowGroups, mostSmallBytes = 8, 128 << 20
 	// A large split goes by bytes. Few rows are so narrow that it reaches this limit, of 32 million.
 	mostRowGroups = 512
+	// A row group of rows that are wider than wideRow, in bytes, would not fit in memory. Those are cut at wideGroupBytes.
+	wideRow, wideGroupBytes = 4 << 10, 32 << 20
 )
 
 // A Conversion turns some sources of one partition into splits.
@@ -199,19 +202,37 @@ func (v converter) readSplits(paths []string, kept []piece.Column) string {
 	return readParquet(literally(paths), kept) + " QUALIFY " + piece.AmongRows("row_number() OVER () - 1", v.Ranges)
 }
 
-// copyToSplits writes a query's rows again if the tap finds NaNs that dictionaries would have merged.
+// copyToSplits writes a query's rows again if the tap finds NaNs that dictionaries would have merged, or if the rows turn out to be wide.
 func (v converter) copyToSplits(query string, scans []*duck.Source, tap *statsTap, dir, limit string) ([]Converted, error) {
 	options, foreseen := fmt.Sprintf("%s, ROW_GROUP_SIZE %d, %s", splitOptions, splitGroupRows, limit), tap.nans.differ
-	if tap.groups, tap.rows = nil, 0; foreseen {
+	knownWide := tap.isWide
+	if tap.groups, tap.rows, tap.groupBytes, tap.stopsIfWide = nil, 0, 0, !knownWide; foreseen {
 		options += withoutDictionaries
 	}
 	splits, err := receiveSplits(dir, func(pipes string) error {
-		return v.db.RunTapped(fmt.Sprintf("COPY (%s) TO %s (%s)", query, sqltext.Quote(pipes), options), tap.Tap, scans...)
+		write := func(more string) error {
+			return v.db.RunTapped(fmt.Sprintf("COPY (%s) TO %s (%s%s)", query, sqltext.Quote(pipes), options, more), tap.Tap, scans...)
+		}
+		if knownWide {
+			return v.withGroupsByBytes(write)
+		}
+		return write("")
 	})
-	if err == nil && tap.nans.differ && !foreseen {
+	tap.isWide = tap.isWide || err != nil && classify(err).Class == Memory // the tap does not see nested values
+	if err == nil && tap.nans.differ && !foreseen || tap.isWide && !knownWide {
 		return v.copyToSplits(query, scans, tap, dir, limit)
 	}
 	return splits, err
+}
+
+// withGroupsByBytes gives a COPY the option that bounds a row group's bytes. DuckDB takes that only if it need not keep the
+// rows' order, which its one thread does anyway.
+func (c clerk) withGroupsByBytes(write func(option string) error) error {
+	if err := c.db.Exec("SET preserve_insertion_order = false"); err != nil {
+		return err
+	}
+	err := write(fmt.Sprint(", ROW_GROUP_SIZE_BYTES ", wideGroupBytes))
+	return cmp.Or(err, c.db.Exec("SET preserve_insertion_order = true"))
 }
 
 // withNoKeysAsText stores an empty object as the text {}, which DuckDB casts to whichever STRUCT or MAP the column becomes.

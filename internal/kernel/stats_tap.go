@@ -4,6 +4,7 @@ package kernel
 // again (journal/parsing-once.md). It sums up each row group, since only the writer knows after which a split ends.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,7 +27,12 @@ type statsTap struct {
 	nans    *nans
 	groups  [][]*tally.Column
 	rows    int64
+	// groupBytes counts the texts of the last group. If they show wide rows, isWide is set, and the COPY may be stopped.
+	groupBytes          int
+	isWide, stopsIfWide bool
 }
+
+var errWide = errors.New("the rows are too wide for a full row group")
 
 func newStatsTap(db *duck.DB, columns []piece.Column) (*statsTap, error) {
 	t := &statsTap{columns: columns}
@@ -71,6 +77,13 @@ func (t *statsTap) around(query string) string {
 }
 
 func (t *statsTap) add(b *lane.Block) error {
+	for i := range b.Lanes {
+		t.groupBytes += len(b.Lanes[i].Data)
+	}
+	if rows := int(t.rows%splitGroupRows) + b.Rows; t.stopsIfWide && t.groupBytes > wideGroupBytes/4 && t.groupBytes > rows*wideRow {
+		t.isWide = true
+		return errWide
+	}
 	hashes := b.Lanes[len(b.Lanes)-2*len(t.bounded):]
 	for lo := 0; lo < b.Rows; {
 		filled := int(t.rows % splitGroupRows)
@@ -87,7 +100,9 @@ func (t *statsTap) add(b *lane.Block) error {
 			column.Add(&lane.Block{Rows: b.Rows, Lanes: lanes[:width]}, hashes[2*i+1].Ints, lo, hi)
 			lanes = lanes[width:]
 		}
-		t.rows, lo = t.rows+int64(hi-lo), hi
+		if t.rows, lo = t.rows+int64(hi-lo), hi; t.rows%splitGroupRows == 0 {
+			t.groupBytes = 0
+		}
 	}
 	return t.nans.add(b)
 }

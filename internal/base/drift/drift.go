@@ -6,6 +6,7 @@
 // that nobody has looked at keep their types. See journal/type-drift.md.
 //
 // No value becomes text, even if it would be printed as before, since text is compared and sorted by other rules.
+// Only a user who names the type can have that, for UUIDs.
 package drift
 
 import (
@@ -25,6 +26,8 @@ const (
 	Double Target = "DOUBLE"
 	// Any is for a column that has only NULLs.
 	Any Target = "ANY"
+	// Text is a load's word that its user wants text in the place of a column's UUIDs. No table keeps it.
+	Text Target = "TEXT"
 )
 
 const noType = `"NULL"`
@@ -156,4 +159,14 @@ func (w Widenings) Toward(own, other piece.Column) string {
 		return p.WithInner(widen)
 	}
 	return widen("", PlaceOf(own))
+}
+
+// WithText gives a column's type with VARCHAR for each UUID where another column has VARCHAR.
+func WithText(own, other piece.Column) string {
+	return sqltext.WithPaired(own.Type, other.Type, func(ours, theirs string) string {
+		if ours == "UUID" && theirs == "VARCHAR" {
+			return theirs
+		}
+		return ours
+	})
 }

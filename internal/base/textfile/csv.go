@@ -28,6 +28,7 @@ type csvFile struct {
 	delimiter     []byte
 	quote, escape byte // 0 for none, since no line has a zero byte
 	nulls         []string
+	numbers       numberFormat
 	// unsure says that the first line showed no delimiter, as a title above the header would not.
 	unsure bool
 	// header has the header's fields in the form of sorted.
@@ -44,7 +45,7 @@ type csvFile struct {
 // openCSV reads the header. A file without lines has no names.
 func openCSV(l *lines, o Options) (*csvFile, error) {
 	f := &csvFile{lines: l, options: o, otherEnd: '\r', names: o.Columns, delimiter: []byte(o.Delimiter), nulls: o.Nulls}
-	if o.Quote != noQuote {
+	if f.numbers, _ = o.numberFormat(); o.Quote != noQuote { // it has been checked
 		f.quote, f.escape = cmp.Or(o.Quote, `"`)[0], cmp.Or(o.Escape, o.Quote, `"`)[0]
 	}
 	if o.Format == w3c && len(o.Nulls) == 0 {

@@ -53,6 +53,8 @@ type Options struct {
 	Exclude []string `cbor:"271,keyasint,omitempty" json:",omitempty"`
 	// Comment begins the lines of a CSV file that are passed over.
 	Comment string `cbor:"272,keyasint,omitempty" json:",omitempty"`
+	// NumberFormat is 1234.5 as a CSV file would write it, such as 1.234,5.
+	NumberFormat string `cbor:"423,keyasint,omitempty" json:",omitempty"`
 
 	// String leaves out the rest, so that they can be added to a command that also finds loaded files.
 
@@ -113,6 +115,7 @@ func (o Options) String() string {
 		flags = append(flags, "--header")
 	}
 	add("date-format", "", o.DateFormats...)
+	add("number-format", "", o.NumberFormat)
 	add("comment", "", o.Comment)
 	add("format", "", o.Format)
 	add("exclude", "", slices.Sorted(slices.Values(o.Exclude))...)
@@ -161,7 +164,8 @@ func (o Options) Check() error {
 		return err
 	}
 	_, _, err := o.charset()
-	return cmp.Or(err, fileformat.CheckFlag(o.Format))
+	_, badNumbers := o.numberFormat()
+	return cmp.Or(err, badNumbers, fileformat.CheckFlag(o.Format))
 }
 
 // namesZone reports whether a format has %Z, or something that stands for it, such as %+.

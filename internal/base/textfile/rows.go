@@ -126,10 +126,13 @@ func (r *Rows) read() (values []Value, line int64, err error) {
 	}
 	for n, field := range r.csv.fields {
 		i := r.places[n]
+		column := r.row.fields[i]
+		if r.csv.numbers.Regexp != nil && (column.family == exactFamily || column.family == floatFamily) {
+			field = r.csv.numbers.plain(field)
+		}
 		if r.parse(i, field, ^kind(0)) {
 			continue
 		}
-		column := r.row.fields[i]
 		var k kind
 		if field != nil && (column.foreign != 0 || r.sample != nil && column.kinds&text == 0) {
 			k = column.formats.refine(kindOf(field), field)

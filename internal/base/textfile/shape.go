@@ -42,6 +42,8 @@ type Shape struct {
 	Items  *Shape   // of lists
 	// Formatted says that a format of the user's has made a date of some value.
 	Formatted bool
+	// Unlike has the looks that some of its texts do not have.
+	Unlike Look
 
 	head   Head // of one CSV file
 	seen   int
@@ -98,16 +100,22 @@ func (s *Shape) inferCSV(l *lines, options Options, extent Extent) error {
 		} else if err != nil {
 			break
 		}
-		isWords := f.rows == 1 && len(f.fields) > 1 && !slices.ContainsFunc(f.fields, isValue)
+		isWords := f.rows == 1 && len(f.fields) > 1 && !slices.ContainsFunc(f.fields, func(field []byte) bool { return isValue(f.numbers.plain(field)) })
 		for i, field := range f.fields {
 			column := s.Fields[i]
-			if field == nil || column.Kinds&text != 0 {
+			if field == nil {
+				continue
+			} else if column.Kinds&text != 0 {
+				column.noteLook(field)
 				continue
 			}
-			if k := column.refine(options.DateFormats, kindOf(field), field); isWords && k == text {
+			if k := column.refine(options.DateFormats, kindOf(f.numbers.plain(field)), field); isWords && k == text {
 				captions, firstRow = append(captions, column), f.began
 			} else {
 				column.add(k, fileformat.CSV)
+			}
+			if column.Kinds&text != 0 || isWords {
+				column.noteLook(field)
 			}
 		}
 	}
@@ -238,6 +246,10 @@ func (f jsonShaper) value(s *Shape, depth int) error {
 	if err == nil && next != 'n' && (next != '"' || s.Kinds&text == 0) {
 		s.add(s.refine(f.formats, dateFormats(nil).kindOfJSON(next, b), b), fileformat.JSON)
 	}
+	if err == nil && next == '"' && s.Kinds&text != 0 {
+		s.Unlike |= LocalNumber // a writer that has numbers would not have quoted them
+		s.noteLook(b)
+	}
 	return err
 }
 
@@ -305,7 +317,7 @@ func (s *Shape) Merge(rows *Shape) {
 }
 
 func (s *Shape) merge(other *Shape) {
-	s.Kinds, s.Formatted = s.Kinds|other.Kinds, s.Formatted || other.Formatted
+	s.Kinds, s.Formatted, s.Unlike = s.Kinds|other.Kinds, s.Formatted || other.Formatted, s.Unlike|other.Unlike
 	if s.Merge(other); other.Values != nil {
 		s.toMap().merge(other.Values)
 	} else if s.Values != nil || len(s.Fields) > mostFields {

@@ -237,6 +237,9 @@ func (t *target) declare() string {
 }
 
 func (t *target) orText(remedy string) string {
+	if t.spelled == "UUID" && t.column.Type == t.spelled {
+		return "correct the file, or make text of the whole column with --type " + sqltext.Quote(t.column.Name+"=VARCHAR") + "; filters then match only lower case"
+	}
 	return remedy + "; a new table can keep it as it is, with --type " + sqltext.Quote(t.column.Name+"=VARCHAR")
 }
 

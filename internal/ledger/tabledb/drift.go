@@ -31,7 +31,12 @@ func Drifted(own drift.Schema, others []piece.Column) []piece.Column {
 
 // AgreeByValues is Agree, after each side has drifted as far as it may.
 func AgreeByValues(table, load drift.Schema) (drift.Schema, error) {
-	drifted := Drifted(table, load.Columns)
+	drifted := slices.Clone(Drifted(table, load.Columns))
+	for own, its := range pairs(load.Columns, drifted) {
+		if own.Type != its.Type && load.Widenings.Allow(drift.PlaceOf(own), drift.Text) {
+			drifted[slices.Index(drifted, its)].Type = drift.WithText(its, own)
+		}
+	}
 	agreed, err := Agree(drifted, Drifted(load, drifted))
 	return drift.Schema{Columns: agreed, Widenings: drift.Merge(agreed, table, load)}, err
 }

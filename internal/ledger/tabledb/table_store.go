@@ -3,6 +3,7 @@ package tabledb
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -111,6 +112,9 @@ func (t *Txn) GuardTables(tables []Table) {
 	}
 }
 
+// ErrOnlyEmpty goes with core.ErrNotFound for a table that has had loads.
+var ErrOnlyEmpty = errors.New("only empty files have been loaded into it, and those show no columns")
+
 func (t Table) exists() bool { return len(t.Columns) > 0 || len(t.Sites) > 0 }
 
 func HoldsItsName(t Table) bool { return t.exists() || len(t.Loading) > 0 }
@@ -122,7 +126,9 @@ func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
 		h, err := t.History(TableID(name))
 		table := h.Latest()
 		if table.ReadAt = t.Revision; err == nil && !table.exists() {
-			err = fmt.Errorf("table %s: %w", name, core.ErrNotFound)
+			if err = fmt.Errorf("table %s: %w", name, core.ErrNotFound); len(table.Loads) > 0 {
+				err = fmt.Errorf("%w, since %w", err, ErrOnlyEmpty)
+			}
 		}
 		return table, err
 	})

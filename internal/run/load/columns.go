@@ -59,7 +59,9 @@ func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
 	if err := cmp.Or(err, l.refuseCut(inferred.Schemas)); err != nil {
 		return err
 	}
-	l.chosen = chosen
+	if l.chosen = chosen; len(chosen.Columns)+len(target.Has) == 0 {
+		chosen.Gaps = []string{fmt.Sprintf("these files are empty, so table %s has no columns, and cannot be queried until a file with rows or a header is loaded", l.Table)}
+	}
 	l.note(func(p *Progress) {
 		p.Notes = slices.Concat(p.Notes, Changes(target.Has, chosen.Columns), chosen.Cuts, chosen.Gaps)
 	})
@@ -75,6 +77,8 @@ type Choice struct {
 	Gaps []string
 	// Cuts has a sentence for each column whose times lose digits.
 	Cuts []string
+	// AsText has a drift.Text for each of the table's columns whose UUIDs the user wants as text.
+	AsText drift.Widenings
 }
 
 type chooser struct {
@@ -114,9 +118,13 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 			return Choice{}, fmt.Errorf("--type of column %q: %w", name, err)
 		}
 	}
+	var asText drift.Widenings
 	for _, has := range l.Has {
 		if i := indexOf(columns, has.Name); i >= 0 {
 			asked := columns[i].Type
+			if text := drift.WithText(has, columns[i]); text != has.Type && l.declares(has.Name) {
+				has.Type, asText = text, append(asText, drift.PlaceOf(has).To(drift.Text))
+			}
 			if columns[i], err = l.agree(l.drifted(has, columns[i]), columns[i]); err != nil && !l.Healing {
 				return Choice{}, err
 			}
@@ -134,7 +142,7 @@ func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kern
 	} else if err := l.refuseIdleDateFormat(columns); err != nil && !l.Healing {
 		return Choice{}, err
 	}
-	return l.withRejectColumns(Choice{columns, declared, l.gaps(), l.cuts(columns)})
+	return l.withRejectColumns(Choice{columns, declared, append(l.gaps(), l.lookalikes(columns)...), l.cuts(columns), asText})
 }
 
 // refuseStrangers finds a file that shares no column with the table or, if that is new, with the files that make it.

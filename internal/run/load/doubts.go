@@ -4,6 +4,7 @@ package load
 // What one file shows by itself, package textfile refuses.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -23,6 +24,8 @@ func RefuseIdleFlags(text textfile.Options, paths []string) error {
 	switch {
 	case len(text.Nulls) > 0 && none(fileformat.CSV):
 		return misfit("--null applies only to CSV, and none of these files is; leave it out, and write a missing value as null")
+	case text.NumberFormat != "" && none(fileformat.CSV):
+		return misfit("--number-format applies only to CSV, and none of these files is; leave it out")
 	case len(text.Columns) > 0 && none(fileformat.CSV):
 		return misfit("--columns applies only to CSV, and none of these files is; leave it out, and choose or rename columns in a view")
 	case len(text.DateFormats) > 0 && none(fileformat.CSV, fileformat.JSON):
@@ -135,4 +138,19 @@ func (l *loader) refuseCut(schemas []kernel.Schema) error {
 		return nil
 	}
 	return misfit("%s: it does not end with a line break, as the other files do, so its last value may have been cut short; load it once it is whole%s", schemas[i].Path, textfile.OrTrust)
+}
+
+// lookalikes has a sentence for each new column that is text, though people would read its values as dates or numbers.
+func (l chooser) lookalikes(columns []piece.Column) (sentences []string) {
+	for _, c := range columns {
+		looks := func(look textfile.Look) bool {
+			return c.Type == "VARCHAR" && l.isUntyped(c.Name) && (l.Shapes[fileformat.CSV].Field(c.Name).Looks(look) || l.Shapes[fileformat.JSON].Field(c.Name).Looks(look))
+		}
+		if looks(textfile.LocalDate) {
+			sentences = append(sentences, fmt.Sprintf("column %s is text, and sorts as text, though it looks like dates; for dates, load a new table with their order, as in --date-format %%d/%%m/%%Y", c.Name))
+		} else if looks(textfile.LocalNumber) {
+			sentences = append(sentences, fmt.Sprintf("column %s is text, and sorts as text, though it looks like numbers; for numbers, load a new table with their marks, as in --number-format '1.234,5'", c.Name))
+		}
+	}
+	return sentences
 }

@@ -43,7 +43,7 @@ func (c Choice) Widenings(ofSplits []drift.Widenings) drift.Widenings {
 			inferred = slices.Delete(inferred, i, i+1)
 		}
 	}
-	return drift.AllowedBy(inferred, ofSplits...)
+	return slices.Sorted(slices.Values(slices.Concat(drift.AllowedBy(inferred, ofSplits...), c.AsText)))
 }
 
 // takeWidenings takes them out of the splits, since the site needs only those that all have.

@@ -1,10 +1,14 @@
 package load
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
+	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
+	"braid/internal/lab/tier"
 )
 
 func TestLogsAreReadAsTheirWritersSaveThem(t *testing.T) {
@@ -48,6 +52,38 @@ func TestLogsAreReadAsTheirWritersSaveThem(t *testing.T) {
 		"BIGNUMERIC as DECIMAL": {files: inAvro(t, "bignumeric"), types: price("DECIMAL(9,2)"), want: "price DECIMAL(9,2) / -12.50 / 3.00"},
 		"BIGNUMERIC as integer": {files: inAvro(t, "bignumeric"), types: price("BIGINT"), want: `a.avro: row 1: "-12.5" in column "price"`},
 
+		"decimal commas":       {files: csvFile("a;b;c\n1.250,5;1.5;(3)\n−7;2,5;4-\n"), text: o{NumberFormat: "1.234,5"}, want: "a DOUBLE, b VARCHAR, c BIGINT / 1250.5|1.5|-3 / -7.0|2,5|-4"},
+		"thousands":            {files: csvFile("a,b\n\"1,250\",007\n3,\"1,000\"\n"), text: o{NumberFormat: "1,234.5"}, want: "a BIGINT, b VARCHAR / 1250|007 / 3|1,000"},
+		"a point among commas": {files: csvFile("a;b\n1.5;x\n"), has: "a DOUBLE", text: o{NumberFormat: "1 234,5"}, want: `a.csv: line 2: "1.5 (not in the --number-format)"`},
+
 		"a reserved name": {files: csvFile("a,Braid_Rejected_Line\n1,2\n"), want: "a.csv: braid keeps the name"},
 	})
+}
+
+func TestALoadSaysWhichTextLooksLikeDatesOrNumbers(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	dir := b.write(t, "a.csv", "day;kg;zip;ip;city\n04/01/2027;12;01067;192.168.100.200;Köln\n5.1.2027;1.250,5;20095;192.168.100.201;4 Jan 2027\n")
+	chosen, _, err := b.convert(t, dir, Target{})
+	if len(chosen.Gaps) != 2 || err != nil || !strings.Contains(chosen.Gaps[0], "--date-format") || !strings.HasPrefix(chosen.Gaps[1], "column kg is text") {
+		t.Errorf("the notes are %q, with %v", chosen.Gaps, err)
+	}
+}
+
+func TestWideRowsGetRowGroupsThatFitInMemory(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	const rows, width = 260, 300_000
+	b, text := newBench(t), new(strings.Builder)
+	text.WriteString("id,body\n")
+	for id := range rows {
+		fmt.Fprintf(text, "%d,%s\n", id, strings.Repeat("x", width))
+	}
+	_, splits, err := b.convert(t, b.write(t, "a.csv", text.String()), Target{})
+	must(t, err)
+	got, err := b.db.Texts(fmt.Sprintf(`SELECT (SELECT max(row_group_num_rows) * %d < 40e6 FROM parquet_metadata(%s))::VARCHAR, count(*)::VARCHAR
+		FROM read_parquet(%[2]s) WHERE id = file_row_number AND strlen(body) = %[1]d`, width, sqltext.List(splits)))
+	if fmt.Sprint(got) != fmt.Sprintf("[[true %d]]", rows) || err != nil {
+		t.Errorf("whether the groups are small, and the rows that are in place: %v, %v", got, err)
+	}
 }

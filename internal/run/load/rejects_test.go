@@ -137,3 +137,25 @@ func TestAFollowerGoesOnAfterABadLine(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestOnlyAUserMakesTextOfUUIDsAndAnEmptyTableSaysWhy(t *testing.T) {
+	t.Parallel()
+	const id = "f50e8400-e29b-41d4-a716-446655440000"
+	s := startSite(t, 1)
+	fails := func(want string, args ...string) {
+		t.Helper()
+		if _, err := s.Braid(s.Context(), "a", args...); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	s.Do("a", "load", "t", s.write(t.TempDir(), "0.jsonl", ""))
+	fails("only empty files have been loaded", "sql", "FROM t")
+	s.Do("a", "load", "t", s.write(t.TempDir(), "1.jsonl", `{"id": "`+id+`"}`))
+	words := s.write(t.TempDir(), "2.jsonl", `{"id": "batch-7"}`)
+	fails("--type 'id=VARCHAR'", "load", "t", words)
+	s.Do("a", "load", "t", words, "--type", "id=VARCHAR")
+	s.Do("a", "load", "t", s.write(t.TempDir(), "3.jsonl", `{"id": "0`+id[1:]+`"}`))
+	if got, want := s.query("SELECT id, typeof(id) AS t FROM t WHERE id > 'a' ORDER BY id"), "id,t\nbatch-7,VARCHAR\n"+id+",VARCHAR\n"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -175,8 +175,10 @@ func (p *preparer) resolve(ctx context.Context, name string, given tabledb.JobID
 			return table, j, nil
 		}
 	}
-	j, err = p.find(ctx, cmp.Or(string(given), name))
-	if errors.Is(err, core.ErrNotFound) {
+	onlyEmpty := errors.Is(err, tabledb.ErrOnlyEmpty)
+	if j, err = p.find(ctx, cmp.Or(string(given), name)); errors.Is(err, core.ErrNotFound) && onlyEmpty {
+		err = refuse("table %s cannot be read yet, since %v; load a file with rows or a header", name, tabledb.ErrOnlyEmpty)
+	} else if errors.Is(err, core.ErrNotFound) {
 		err = &plan.Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}
 	}
 	return table, j, err
