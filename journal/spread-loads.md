@@ -85,3 +85,9 @@ For [the operators' guide](../docs/sizing.md). Its column for Hamburg is arithme
 | 2.2 TB published a night | The reference night's jobs, by arithmetic. Hamburg's 40% is its share of the nodes, and an assumption |
 | Bytes for each split and file, and of the ledger | [Lists of splits](split-lists.md) and [manifests](manifests.md) |
 | 1.6 GB for a conversion | A split of 256 MB, and five times that of text ([split size](split-size.md)) |
+
+## When every node fails at once
+
+`TestASpreadLoadOutlivesNodesThatDieOrHang` failed once: nodes had converted 3 of 40 files. By its logs, one node was killed and the paused one was the site's lead, so the site had no lead for 3 s.
+The likely cause is that every node failed a task in that time, and then rested for 30 s while the loader did the rest. The rows were right.
+Now, once some node has done a task, a node's first three rests are of 3 s, and the loader waits for those. A wrong mount, on which no node has ever worked, still costs no wait.

@@ -149,6 +149,9 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 	if err != nil {
 		return nil, nil, err
 	}
+	if tap, err = newStatsTap(v.db, kept); err != nil {
+		return nil, nil, err
+	}
 	var queries []string
 	var scans []*duck.Source
 	for _, b := range all {
@@ -159,15 +162,12 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 			queries = append(queries, v.readParquetFiles(b.paths, kept)...)
 			continue
 		}
-		text, err := v.scanText(b)
+		text, err := v.scanText(b, tap)
 		if err != nil {
 			return nil, nil, err
 		}
 		defer text.close()
 		queries, scans = append(queries, v.castText(text, kept, duck.Scan(len(scans)))), append(scans, text.source)
-	}
-	if tap, err = newStatsTap(v.db, kept); err != nil {
-		return nil, nil, err
 	}
 	query := tap.around(strings.Join(queries, " UNION ALL "))
 	err = exactly(kept, func(stored []piece.Column) error {
@@ -218,7 +218,7 @@ func (v converter) copyToSplits(query string, scans []*duck.Source, tap *statsTa
 		}
 		return write("")
 	})
-	tap.isWide = tap.isWide || err != nil && classify(err).Class == Memory // the tap does not see nested values
+	tap.isWide = tap.isWide || err != nil && classify(err).Class == Memory // nobody sees the width of nested values in Parquet
 	if err == nil && tap.nans.differ && !foreseen || tap.isWide && !knownWide {
 		return v.copyToSplits(query, scans, tap, dir, limit)
 	}

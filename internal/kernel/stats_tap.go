@@ -76,13 +76,21 @@ func (t *statsTap) around(query string) string {
 	return "SELECT " + strings.Join(names, ", ") + " " + rows
 }
 
+// checkWidth stops the COPY if a good many bytes are those of wide rows, unless it is ready for them.
+func (t *statsTap) checkWidth(bytes, rows int) error {
+	if !t.stopsIfWide || bytes < textBlockBytes || bytes <= rows*wideRow {
+		return nil
+	}
+	t.isWide = true
+	return errWide
+}
+
 func (t *statsTap) add(b *lane.Block) error {
 	for i := range b.Lanes {
 		t.groupBytes += len(b.Lanes[i].Data)
 	}
-	if rows := int(t.rows%splitGroupRows) + b.Rows; t.stopsIfWide && t.groupBytes > wideGroupBytes/4 && t.groupBytes > rows*wideRow {
-		t.isWide = true
-		return errWide
+	if err := t.checkWidth(t.groupBytes, int(t.rows%splitGroupRows)+b.Rows); err != nil {
+		return err
 	}
 	hashes := b.Lanes[len(b.Lanes)-2*len(t.bounded):]
 	for lo := 0; lo < b.Rows; {

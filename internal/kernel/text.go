@@ -24,6 +24,7 @@ const textBlockBytes = 4 << 20
 // may parse. A value is in at most one of its two columns.
 type textScan struct {
 	source  *duck.Source
+	tap     *statsTap
 	options textfile.Options
 	extent  textfile.Extent
 	columns []textfile.Column
@@ -38,9 +39,9 @@ type textScan struct {
 	open   *textfile.Rows
 }
 
-func (v converter) scanText(b batch) (*textScan, error) {
+func (v converter) scanText(b batch, tap *statsTap) (*textScan, error) {
 	names := append(slices.Repeat([]string{"VARCHAR"}, len(v.Columns)), "BIGINT")
-	s := &textScan{options: v.Text, extent: v.Extent, typed: make([]int, len(v.Columns))}
+	s := &textScan{tap: tap, options: v.Text, extent: v.Extent, typed: make([]int, len(v.Columns))}
 	for i, c := range v.Columns {
 		_, inFolder := v.fixed[strings.ToLower(c.Name)]
 		if inFolder && c.Type == textfile.NoType {
@@ -77,10 +78,10 @@ func (s *textScan) close() {
 
 // next begins with a whole block of NULLs, so that each value is written to only one column. Each has a lane for NULL, and one for its values.
 func (s *textScan) next() (*lane.Block, error) {
-	lanes, rows := s.block.Lanes, 0
+	lanes, rows, bytes := s.block.Lanes, 0, 0
 	most := min(duck.ChunkRows, 1<<bits.Len(uint(textBlockBytes/8/len(lanes)))) // a power of two, so that blocks end with row groups
 	fillWithNulls(s.block, most)
-	for bytes := 0; rows < most && bytes < textBlockBytes; rows++ {
+	for ; rows < most && bytes < textBlockBytes; rows++ {
 		values, line, err := s.row()
 		if err == io.EOF {
 			break
@@ -102,7 +103,7 @@ func (s *textScan) next() (*lane.Block, error) {
 		return nil, nil
 	}
 	endAfter(s.block, rows)
-	return s.block, nil
+	return s.block, s.tap.checkWidth(bytes, rows) // the tap does not see nested values
 }
 
 var allNull = slices.Repeat([]int64{1}, duck.ChunkRows)

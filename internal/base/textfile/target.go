@@ -1,6 +1,7 @@
 package textfile
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"regexp"
@@ -177,6 +178,9 @@ func (t *target) checkKind(k kind, value []byte) error {
 	if k&t.foreign == 0 {
 		return nil
 	}
+	if t.spelled == "UUID" && t.column.Type == t.spelled && kindOfString(bytes.ToLower(trim(value))) != uuid {
+		return t.misfit(value, "correct the file, or make text of the whole column with --type "+sqltext.Quote(t.column.Name+"=VARCHAR")+"; filters then match only lower case")
+	}
 	return t.misfit(value, t.orText("by itself it would be "+k.scalarType(fileformat.JSON)+"; convert it with "+t.declare()))
 }
 
@@ -237,9 +241,6 @@ func (t *target) declare() string {
 }
 
 func (t *target) orText(remedy string) string {
-	if t.spelled == "UUID" && t.column.Type == t.spelled {
-		return "correct the file, or make text of the whole column with --type " + sqltext.Quote(t.column.Name+"=VARCHAR") + "; filters then match only lower case"
-	}
 	return remedy + "; a new table can keep it as it is, with --type " + sqltext.Quote(t.column.Name+"=VARCHAR")
 }
 

@@ -29,6 +29,8 @@ const (
 	nodesTried = 3
 	// restAfterFailure keeps a broken node, which fails at once, from taking and failing every task.
 	restAfterFailure = 30 * time.Second
+	// While a site chooses a new lead, all its nodes fail. So once they have worked, a node's first few rests are brief, and the loader waits for those.
+	briefRest, briefRests = 3 * time.Second, 3
 	// A node that is alive is given this long for a task, which allows for a queue of jobs' tasks and for
 	// compressed text. One that is dead or paused, or whose mount hangs, is noticed much sooner.
 	leastPatience, patiencePerMB = 5 * time.Minute, time.Second
@@ -39,6 +41,7 @@ type worker struct {
 	node        string
 	slots, busy int
 	restsUntil  time.Time
+	failures    int // in a row
 }
 
 // A crew is the workers of one command.
@@ -47,11 +50,12 @@ type crew struct {
 	self   *worker
 	nodes  []*worker
 
-	mu      sync.Mutex
-	freed   chan struct{} // closed and replaced whenever a slot comes free
-	next    int           // where the search for a node begins, so that equals take turns
-	trouble string        // the first that a node had
-	retaken bool          // the loader did a task because nodes could not
+	mu        sync.Mutex
+	freed     chan struct{} // closed and replaced whenever a slot comes free
+	next      int           // where the search for a node begins, so that equals take turns
+	trouble   string        // the first that a node had
+	hasWorked bool          // some node has done a task
+	retaken   bool          // the loader did a task because nodes could not
 }
 
 // newCrew stamps the sources that nodes may read. It leaves the nodes out if together they offer fewer slots than the loader has.
@@ -161,7 +165,10 @@ func (c *crew) take(ctx context.Context, wantNode bool, tried []*worker) (*worke
 		if wantNode {
 			w = c.leastBusy(tried)
 		}
-		if w.busy < w.slots {
+		var rested <-chan time.Time
+		if wantNode && w == c.self && slices.ContainsFunc(c.nodes, func(n *worker) bool { return c.restsBriefly(n) && !slices.Contains(tried, n) }) {
+			rested = time.After(briefRest / 10)
+		} else if w.busy < w.slots {
 			w.busy, c.next = w.busy+1, c.next+1
 			c.mu.Unlock()
 			return w, nil
@@ -169,11 +176,14 @@ func (c *crew) take(ctx context.Context, wantNode bool, tried []*worker) (*worke
 		c.mu.Unlock()
 		select {
 		case <-freed:
+		case <-rested:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
+
+func (c *crew) restsBriefly(w *worker) bool { return c.hasWorked && w.failures <= briefRests }
 
 func (c *crew) leastBusy(tried []*worker) *worker {
 	best, now := c.self, time.Now()
@@ -189,8 +199,14 @@ func (c *crew) leastBusy(tried []*worker) *worker {
 func (c *crew) release(w *worker, trouble string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if w.busy--; trouble != "" {
-		if w.restsUntil = time.Now().Add(restAfterFailure); c.trouble == "" {
+	if w.busy--; trouble == "" {
+		w.failures, c.hasWorked = 0, c.hasWorked || w != c.self
+	} else {
+		rest := restAfterFailure
+		if w.failures++; c.restsBriefly(w) {
+			rest = briefRest
+		}
+		if w.restsUntil = time.Now().Add(rest); c.trouble == "" {
 			c.trouble = fmt.Sprintf("node %s could not read files for this load: %s", w.node, trouble)
 		}
 	}

@@ -75,14 +75,13 @@ func TestWideRowsGetRowGroupsThatFitInMemory(t *testing.T) {
 	t.Parallel()
 	const rows, width = 260, 300_000
 	b, text := newBench(t), new(strings.Builder)
-	text.WriteString("id,body\n")
 	for id := range rows {
-		fmt.Fprintf(text, "%d,%s\n", id, strings.Repeat("x", width))
+		fmt.Fprintf(text, `{"id": %d, "body": ["%s"]}`+"\n", id, strings.Repeat("x", width))
 	}
-	_, splits, err := b.convert(t, b.write(t, "a.csv", text.String()), Target{})
+	_, splits, err := b.convert(t, b.write(t, "a.jsonl", text.String()), Target{})
 	must(t, err)
 	got, err := b.db.Texts(fmt.Sprintf(`SELECT (SELECT max(row_group_num_rows) * %d < 40e6 FROM parquet_metadata(%s))::VARCHAR, count(*)::VARCHAR
-		FROM read_parquet(%[2]s) WHERE id = file_row_number AND strlen(body) = %[1]d`, width, sqltext.List(splits)))
+		FROM read_parquet(%[2]s) WHERE id = file_row_number AND strlen(body[1]) = %[1]d`, width, sqltext.List(splits)))
 	if fmt.Sprint(got) != fmt.Sprintf("[[true %d]]", rows) || err != nil {
 		t.Errorf("whether the groups are small, and the rows that are in place: %v, %v", got, err)
 	}
