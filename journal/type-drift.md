@@ -51,3 +51,14 @@ either file loads in 0.24 s, and DuckDB copies it in 0.035 s.
 ## Left as it was
 
 An object that becomes a string, a `STRUCT` that grows into a `MAP`, nested decimals that meet a `DOUBLE`, and nested times that gain nanoseconds are still refused.
+
+## UUIDs that meet other text
+
+A column of JSON strings that looked like UUIDs could never take `batch-7`, short of a new table.
+
+I first made such columns text from their first load, as they are in CSV. No stored value would ever change its type. But the same files and the same query then gave another answer than before and than DuckDB:
+`id = 'F50E…'` matched nothing. The reproduction of M2080 showed that, and it was taken back. Text also takes 36 bytes for 16.
+
+So no default can accept that file and keep every answer. The load is refused, or the line is [set aside](rejected-lines.md), and the message names `--type id=VARCHAR`.
+That flag now changes the column, since the user has asked for the other comparisons. The load's list of widenings carries that word to the ledger, which keeps no trace of it.
+`Agree` is unchanged, so no Parquet file, Iceberg schema or race of two loads can do the same unasked. An attached table must still be detached first.

@@ -20,3 +20,15 @@ Only a declaration that a table holds snapshots could settle it, and to demand o
 ## The test
 
 `check/bugs/M2356_copy_under_another_day_counts_twice.py` is expected to fail.
+
+## Safer defaults that were weighed
+
+A default may change only if a sound night still runs unattended, and ordinary files still load.
+
+| Rule | Why not |
+|---|---|
+| Refuse the copy unless the table is declared as one of snapshots | The refusal comes on the second night, when nobody is watching, and not at the first load, when nothing shows that a declaration is needed. Every small dimension table that is exported daily would stop once |
+| Ask for the declaration at the first load | Every table would need it, so no ordinary first load would work |
+| Skip the copy | A snapshot's second day would be missing, which is as wrong |
+
+`--duplicates skip` does not help either, since it compares files only within one partition.

@@ -20,3 +20,15 @@ Only the writer can close this, by renaming a file once it is whole, or by compr
 ## The test
 
 `check/bugs/M2357_csv_cut_in_its_last_value_loads.py` is expected to fail.
+
+## Safer defaults that were weighed
+
+A default may change only if a sound night still runs unattended, and ordinary files still load.
+
+| Rule | Why not |
+|---|---|
+| Refuse a missing last line break until the table is told once to allow it | Such a file is ordinary: RFC 4180 allows it, and `"\n".join(rows)` writes it. Its first load would be refused, and so would a night on which one of a table's writers changes |
+| Refuse it only if the site's earlier files all had the break | The same for a new writer, or for a correction that was typed by hand. It also leaves this reproduction open, whose file is its table's first |
+| Set the last line aside under `--on-error quarantine` | A writer that omits the break would lose a sound row of every file |
+
+Each would also catch only a cut in the last value, and none at a row's end. One more case is now refused: where the header ends with a delimiter, a row without it.
