@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"braid/api"
 	"braid/internal/base/piece"
@@ -94,6 +96,9 @@ func TestPythonFunctions(t *testing.T) {
 	c.run("failures", testPythonFailures)
 	c.run("rights", testPythonRights)
 	c.run("clients", testPythonClients)
+	c.run("dbt", testPythonInDbt)
+	c.run("rerun", testAFunctionThatVariesNeverMixesTwoRuns)
+	c.run("drain", testAnEnvironmentOutlivesADrainButNotItsName)
 }
 
 func testPythonInEveryClause(c pythonCluster) {
@@ -243,4 +248,19 @@ with flight.connect("grpc+tls://%s:%s" % (os.environ.get("PGHOSTADDR", os.enviro
 	if got := c.Do("c", "env", "--", python, "-c", strings.Replace(script, "SERVER", pki.ServerName, 1)); strings.TrimSpace(got) != want {
 		c.t.Errorf("got %s, want %s", got, want)
 	}
+}
+
+func testPythonInDbt(c pythonCluster) {
+	dbt, dir := labtest.Tool(c.t, "dbt"), c.t.TempDir()
+	adapter, err := filepath.Abs("../../adapters/dbt-braid")
+	c.Must(errors.Join(err, os.CopyFS(dir, fstest.MapFS{
+		"dbt_project.yml":     {Data: []byte("{name: shop, profile: shop}")},
+		"profiles.yml":        {Data: []byte("shop: {target: here, outputs: {here: {type: braid, schema: shop}}}")},
+		"functions/thrice.py": {Data: []byte("def f(x):\n    return [int('3') * v for v in x.to_pylist()]\n")},
+		"functions/thrice.yml": {Data: []byte(`functions: [{name: thrice, arguments: [{name: x, data_type: bigint}], returns: {data_type: bigint},
+  config: {entry_point: f, runtime_version: "3.11", volatility: deterministic, meta: {environment: default}}}]`)},
+		"models/sixfold.sql": {Data: []byte("{{ config(materialized='table') }} select sum({{ function('thrice') }}(twice(k))) as n from public.t")},
+	})))
+	c.Do("c", "env", "--", "env", "-C", dir, "PYTHONPATH="+adapter, "PYTHONDONTWRITEBYTECODE=1", "DO_NOT_TRACK=1", "HOME="+dir, dbt, "build")
+	c.gives("SELECT n::BIGINT FROM shop.sixfold", "179964")
 }

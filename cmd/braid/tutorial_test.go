@@ -7,11 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/crash"
 	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
@@ -64,14 +66,30 @@ func followTutorial(t *testing.T, c *labtest.Cluster, path string) {
 			} else if strings.Contains(command, "frame.py") {
 				command = strings.Replace(command, "python3", labtest.Python(t, "psycopg", "pandas", "sqlalchemy"), 1)
 			}
+			var uv []string
+			if strings.Contains(command, "fraud") {
+				uv = labtest.UV(t)
+			}
+			if strings.Contains(command, "submit fraud/") {
+				defer killWhileItScores(c.For(t))()
+			}
 			cmd := exec.CommandContext(c.Context(), "bash", "-o", "pipefail", "-c", command)
-			cmd.Dir, cmd.Env = dir, append(os.Environ(), userEnv(t, c, piece.Site(step[1]), os.Getenv("HOME"))...) // where Go keeps its cache
+			cmd.Dir, cmd.Env = dir, slices.Concat(os.Environ(), uv, userEnv(t, c, piece.Site(step[1]), os.Getenv("HOME"))) // where Go keeps its cache
 			got, err := cmd.CombinedOutput()
 			want := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(printed[i+1]), "…", ".+") + "$")
 			if err != nil || !want.Match(got) {
 				t.Errorf("%sgave %v and printed\n%swant\n%s", step[0], err, got, printed[i+1])
 			}
 		})
+	}
+}
+
+// killWhileItScores is called before a job is submitted, and what it gives afterwards. The node dies with scores that no other has, and stays dead.
+func killWhileItScores(c *labtest.Cluster) (kill func()) {
+	scored := c.Hold(crash.TaskEnded("map"), "lagos")
+	return func() {
+		c.Must(scored.Await().Kill())
+		scored.Release()
 	}
 }
 

@@ -1,7 +1,7 @@
 # The cluster of docs/tutorial.md. It begins with no data: the tutorial loads it.
 sites:
   - {name: hamburg, nodes: 1}
-  - {name: lagos, nodes: 1}
+  - {name: lagos, nodes: 3}
   - {name: osaka, nodes: 1}
 links:
   - {between: [hamburg, lagos], mbps: 40, rtt_ms: 120}

@@ -98,7 +98,7 @@ func (w *world) newRun(t testing.TB, seed uint64, scale int64) *run {
 // verify runs a query and compares it with plain DuckDB, errors included.
 func (r *run) verify(t testing.TB, query string, ordered bool) (answered bool) {
 	t.Helper()
-	want, wantErr := r.rows(query)
+	want, wantErr := r.rows(piece.WithPythonNames(query))
 	got, err := r.answer(query)
 	against := func(want [][]string, wantErr error) string {
 		switch {
@@ -195,6 +195,7 @@ func before(stage piece.Stage) []piece.ID {
 }
 
 func (r *run) do(task kernel.Task) kernel.Result {
+	task.Stage = withoutPython(task.Stage)
 	task.Dir, task.Wholes = must(os.MkdirTemp(r.dir, "")), map[piece.ID][]string{}
 	for _, id := range before(*task.Stage) {
 		task.Wholes[id] = paths(r.parts[id])

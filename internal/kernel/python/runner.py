@@ -29,7 +29,7 @@ class Function:
     """One user's function, whose code has been run once as a module."""
 
     def __init__(self, request: bytes) -> None:
-        import pyarrow as pa  # type: ignore[import-untyped]
+        import pyarrow as pa
 
         stream = pa.BufferReader(request)
         self.arguments = pa.ipc.read_schema(pa.ipc.read_message(stream))
@@ -50,7 +50,7 @@ class Function:
 
     def without_nulls(self, columns: list[Any]) -> Any:
         """Calls the handler on the rows that have no NULL, and gives NULL for the others."""
-        import pyarrow.compute as pc  # type: ignore[import-untyped]
+        import pyarrow.compute as pc
 
         whole = columns[0].is_valid()
         for column in columns[1:]:

@@ -66,6 +66,11 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
+	ofBuilds, err := environments{d, p.book}.claims(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	claims = append(claims, ofBuilds...)
 	for _, load := range loads {
 		claims = append(claims, claim{fmt.Sprint(load, p.down), "table " + load.Table, func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load) }})
 	}

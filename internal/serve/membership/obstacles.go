@@ -79,6 +79,11 @@ func (d *Manager) siteObstacles(ctx context.Context, g glimpse, q inquiry) (foun
 	}
 	refused := checkRegions(ctx, g.book, departure{leaving, staying}, drained.Heir) // a rule or another drain may have come since
 	found.addIf(refused != nil, "%v", refused)
+	uncopied, err := environments{d, g.book}.short(ctx, departure{leaving, staying})
+	if err != nil {
+		return nil, nil, err
+	}
+	found.addIf(len(uncopied) > 0, "the environments %v are still to be copied to sites that stay; remove any that is not needed", uncopied)
 	outputs, fresh, err := outputsAt(ctx, g.book, departure{leaving, staying}, drained.Began)
 	if err != nil {
 		return nil, nil, err
