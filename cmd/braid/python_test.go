@@ -90,6 +90,7 @@ func TestPythonFunctions(t *testing.T) {
 	c.Do("a", "environment", "add", "default", "--file", c.file("rate.txt", "3"), "--file", c.file("helper.py", "OFFSET = 10"))
 	c.define("twice(x BIGINT) RETURNS BIGINT", "", twice)
 	c.run("in every clause", testPythonInEveryClause)
+	c.run("batches", testPythonBatches)
 	c.run("types", testPythonTypes)
 	c.run("definitions", testPythonDefinitions)
 	c.run("statements", testPythonInStatements)
@@ -110,6 +111,15 @@ func testPythonInEveryClause(c pythonCluster) {
 	} {
 		c.matchesTwin(c.Submit("c", sql))
 	}
+}
+
+func testPythonBatches(c pythonCluster) {
+	c.define("batch(x BIGINT) RETURNS STRUCT(size INT, process VARCHAR)", "", "import os\nME = os.urandom(8).hex()\ndef f(x): return [{'size': len(x), 'process': ME}] * len(x)")
+	// Each site has 50 such rows, which lie in three of DuckDB's chunks.
+	c.gives("SELECT count(*), min(batch(id).size) FROM t WHERE v = 1", "100,50")
+	c.gives("SELECT count(batch(id)) FROM t WHERE v * k = 1001", "0")
+	// Each site's one slot maps the table twice, and runs the function's code once.
+	c.gives("SELECT count(DISTINCT process) FROM (SELECT batch(id).process FROM t UNION ALL SELECT batch(k).process FROM t) p(process)", "2")
 }
 
 func testPythonTypes(c pythonCluster) {

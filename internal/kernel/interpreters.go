@@ -3,7 +3,7 @@ package kernel
 // This file keeps the Python interpreters of a child, from one task of a job to the next.
 //
 // No interpreter serves two jobs. A function can remember the rows that it has seen, and could otherwise
-// hand them to a user who may not read them. So a child has those of one job at a time.
+// hand them to a user who may not read them.
 
 import (
 	"context"
@@ -40,16 +40,23 @@ func (t *Task) Python() (calls piece.PythonCalls) {
 
 // interpreters are one child's.
 type interpreters struct {
-	memory int64
+	memory int64 // of the slot
 
 	// mu is held throughout a task that calls Python.
 	mu      sync.Mutex
-	job     piece.Owner
-	running map[python.Environment]*python.Interpreter
-	retire  *time.Timer
+	running []*interpreter // the most recently used last
 	task    *Task
 	hidden  []string
+}
+
+// An interpreter serves one job's functions in one environment.
+type interpreter struct {
+	*python.Interpreter
+	job     piece.Owner
+	env     python.Environment
 	failed  bool
+	used    time.Time
+	counted time.Duration // of its processor time, by earlier tasks
 }
 
 // begin lets a task call its functions, until it calls end. That gives the processor time which they took.
@@ -58,41 +65,58 @@ func (all *interpreters) begin(t *Task, hidden []string) (end func() time.Durati
 		return func() time.Duration { return 0 }
 	}
 	all.mu.Lock()
-	if all.retire != nil {
-		all.retire.Stop()
-	}
-	if t.Job != all.job || t.Job == "" {
-		all.closeAll()
-	}
-	all.job, all.task, all.hidden, all.failed = t.Job, t, hidden, false
-	before := all.cpu()
-	return func() time.Duration {
-		defer all.mu.Unlock()
-		used := max(all.cpu()-before, 0)
-		if all.task = nil; all.failed {
-			all.closeAll()
+	all.task, all.hidden = t, hidden
+	room := all.memory / 4 // for other jobs' interpreters, so that jobs which take turns do not import their packages at each
+	all.closeIf(func(p *interpreter) bool {
+		if p.job != t.Job {
+			room -= p.Memory()
 		}
-		all.retire = time.AfterFunc(idleLife, func() { // other tasks may keep the child itself busy
-			all.mu.Lock()
-			defer all.mu.Unlock()
-			all.closeAll()
-		})
-		return used
+		return p.job != t.Job && room < 0
+	})
+	return all.end
+}
+
+func (all *interpreters) end() (cpu time.Duration) {
+	defer all.mu.Unlock()
+	for _, p := range all.running {
+		if p.job == all.task.Job && !p.failed {
+			total := max(p.CPU(), p.counted)
+			cpu, p.counted, p.used = cpu+total-p.counted, total, time.Now()
+		}
+	}
+	all.task = nil
+	slices.SortStableFunc(all.running, func(a, b *interpreter) int { return a.used.Compare(b.used) })
+	all.closeIf(func(p *interpreter) bool { return p.failed || p.job == "" })
+	time.AfterFunc(idleLife, func() { // other tasks may keep the child itself busy
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.closeIf(func(p *interpreter) bool { return time.Since(p.used) >= idleLife })
+	})
+	return cpu
+}
+
+// closeIf asks about the most recently used first.
+func (all *interpreters) closeIf(unwanted func(*interpreter) bool) {
+	for i, p := range slices.Backward(all.running) {
+		if unwanted(p) {
+			p.Close()
+			all.running = slices.Delete(all.running, i, i+1)
+		}
 	}
 }
 
-func (all *interpreters) cpu() (sum time.Duration) {
-	for _, p := range all.running {
-		sum += p.CPU()
+// find gives the present job's interpreter for an environment, and starts it if need be.
+func (all *interpreters) find(env python.Environment) (*interpreter, error) {
+	if i := slices.IndexFunc(all.running, func(p *interpreter) bool { return p.job == all.task.Job && p.env == env }); i >= 0 {
+		return all.running[i], nil
 	}
-	return sum
-}
-
-func (all *interpreters) closeAll() {
-	for _, p := range all.running {
-		p.Close()
+	started, err := python.Start(env, all.memory/2, all.hidden)
+	if err != nil {
+		return nil, err
 	}
-	all.running = map[python.Environment]*python.Interpreter{}
+	p := &interpreter{Interpreter: started, job: all.task.Job, env: env}
+	all.running = append(all.running, p)
+	return p, nil
 }
 
 // bind is the engine's duck.PythonBinder.
@@ -105,26 +129,22 @@ func (all *interpreters) bind(encoded string, arguments, result *arrow.Schema) (
 	if !given && spec.Environment != "" {
 		return nil, errorf(Input, "the task was not given the environment of the function %s", spec.Name)
 	}
-	if all.running[env] == nil {
-		started, err := python.Start(env, all.memory/2, all.hidden)
-		if err != nil {
-			return nil, all.blame(spec, err)
-		}
-		all.running[env] = started
+	p, err := all.find(env)
+	if err != nil {
+		return nil, blameCommand(functionError+spec.Name, err)
 	}
-	f, err := all.running[env].Load(spec, arguments, result)
+	blame := func(err error) error {
+		if err == nil {
+			return nil
+		}
+		p.failed = true
+		return blameCommand(functionError+spec.Name, err)
+	}
+	f, err := p.Load(spec, arguments, result)
 	return func(arguments arrow.RecordBatch) (arrow.RecordBatch, error) {
 		values, err := f.Call(arguments)
-		return values, all.blame(spec, err)
-	}, all.blame(spec, err)
-}
-
-func (all *interpreters) blame(f piece.PythonFunction, err error) error {
-	if err == nil {
-		return nil
-	}
-	all.failed = true
-	return blameCommand(functionError+f.Name, err)
+		return values, blame(err)
+	}, blame(err)
 }
 
 const functionError = "the Python function "

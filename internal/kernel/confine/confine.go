@@ -104,7 +104,7 @@ type watch struct {
 	stdin *os.File
 	fed   atomic.Int64 // bytes that have gone into stdin
 	kill  func()
-	cpu   func() time.Duration
+	pid   int
 	turns *turns // of a Server
 	// outputEnded is set while the command waits only for processes that can write no more lines.
 	outputEnded atomic.Bool

@@ -98,5 +98,5 @@ func (s *Server) end(reason error) error {
 	return s.failure
 }
 
-// CPU is the processor time that the command's living processes have used.
-func (s *Server) CPU() time.Duration { return s.watch.cpu() }
+// PID is that of the command's first process, from which all its others descend. It holds until the server is closed or fails.
+func (s *Server) PID() int { return s.watch.pid }

@@ -53,7 +53,7 @@ func (w *watch) run(read func(io.Reader) error) error {
 		return fmt.Errorf("%w: %w; allow it user namespaces", ErrUnavailable, err)
 	}
 	w.kill = func() { _ = cmd.Process.Kill() } // as the first of its namespace, it takes all with it
-	w.cpu = func() time.Duration { return proctree.CPU(cmd.Process.Pid) }
+	w.pid = cmd.Process.Pid
 	_ = gob.NewEncoder(control).Encode(w.Box) // a child that cannot read this says so
 	if complaint, _ := io.ReadAll(control); len(complaint) > 0 {
 		w.condemn(fmt.Errorf("%w: %s", ErrUnavailable, complaint))

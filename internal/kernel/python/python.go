@@ -22,6 +22,7 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/kernel/confine"
+	"braid/internal/kernel/proctree"
 )
 
 //go:embed runner.py
@@ -70,7 +71,10 @@ func Start(env Environment, memory int64, hidden []string) (*Interpreter, error)
 func (p *Interpreter) Close() { p.server.Close() }
 
 // CPU is the processor time that it has used so far.
-func (p *Interpreter) CPU() time.Duration { return p.server.CPU() }
+func (p *Interpreter) CPU() time.Duration { return proctree.CPU(p.server.PID()) }
+
+// Memory is what it holds now, in bytes.
+func (p *Interpreter) Memory() int64 { return proctree.Memory(p.server.PID()) }
 
 // A Function has been loaded by an interpreter.
 type Function struct {

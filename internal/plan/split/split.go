@@ -181,7 +181,7 @@ func (s *splitter) flow(n *rel.Node) flow {
 	case rel.Filter:
 		f = filtered(inputs[0], n.Out, n.Conds)
 	case rel.Project:
-		f = s.project(n, inputs[0])
+		f = s.project(n, inFullBatches(n, inputs[0]))
 	case rel.Group:
 		f = s.group(n, inputs[0])
 	case rel.Window:
