@@ -89,6 +89,7 @@ func TestPythonFunctions(t *testing.T) {
 	}
 	c.Do("a", "environment", "add", "default", "--file", c.file("rate.txt", "3"), "--file", c.file("helper.py", "OFFSET = 10"))
 	c.define("twice(x BIGINT) RETURNS BIGINT", "", twice)
+	c.define("toss(x BIGINT) RETURNS DOUBLE", "", "import random\ndef f(x): return [random.random() for _ in x]")
 	c.run("in every clause", testPythonInEveryClause)
 	c.run("batches", testPythonBatches)
 	c.run("types", testPythonTypes)
@@ -166,7 +167,6 @@ func testPythonDefinitions(c pythonCluster) {
 	c.Do("a", "sql", "DROP FUNCTION change")
 	c.refuses("change does not exist", "sql", sum)
 
-	c.define("toss(x BIGINT) RETURNS DOUBLE", "", "import random\ndef f(x): return [random.random() for _ in x]")
 	const tossed = "SELECT min(r) > 0.5, sum(r) FROM (SELECT toss(id) AS r FROM t WHERE r > 0.5)"
 	if first, second := c.rows("a", tossed), c.rows("a", tossed); first == second || !strings.HasPrefix(first, "true,") {
 		c.t.Errorf("two jobs of a function that varies gave %s and %s", first, second)
@@ -180,6 +180,12 @@ func testPythonInStatements(c pythonCluster) {
 	c.Do("a", "sql", "DELETE FROM scores WHERE twice(k) = 0")
 	c.gives("SELECT id, n FROM scores ORDER BY id", "1,2 2,8 4,8 5,10")
 	c.gives("SELECT twice(n) FROM scores WHERE id = 5", "20") // which would be a direct read
+
+	// If a clause's condition were tried again for each column, some rows would be updated with the other clause's NULL.
+	c.Do("a", "sql", "CREATE TABLE drawn_lots AS SELECT id, 1 AS n FROM t WHERE id < 200")
+	c.Do("a", "sql", `MERGE INTO drawn_lots USING (FROM t WHERE id < 200) s ON drawn_lots.id = s.id
+		WHEN MATCHED AND toss(s.id) < 0.5 THEN DELETE WHEN MATCHED THEN UPDATE SET n = 2 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 3)`)
+	c.gives("SELECT DISTINCT n FROM drawn_lots", "2")
 }
 
 func testPythonFailures(c pythonCluster) {

@@ -79,6 +79,7 @@ func TestACallOfPythonIsMadeOnceAndWhereItsRowsLie(t *testing.T) {
 	for _, sql := range []string{
 		"SELECT item, avg(@) AS a, stddev(@) AS s, max(@) AS m FROM orders WHERE @ > 10 AND @ < 900 GROUP BY item",
 		"SELECT @ AS p, count(*) FROM orders WHERE p BETWEEN 5 AND 50 GROUP BY p",
+		"SELECT sum(CASE @ WHEN 1 THEN 10 WHEN 2 THEN 20 ELSE coalesce(@, 0) END) AS s FROM orders",
 		"SELECT id FROM orders ORDER BY @ DESC, id LIMIT 5",
 		"SELECT id, sum(@) OVER (PARTITION BY item ORDER BY @, id) AS s FROM orders",
 		"SELECT count(*) FROM orders, bills WHERE @ = bills.id AND batch = 3",

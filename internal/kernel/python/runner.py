@@ -80,8 +80,9 @@ class Function:
         pa = self.pa
         if getattr(given, "ndim", 1) > 1:  # such as a model's embeddings, for a list type
             given = list(given)
-        # Asked for an integer, pyarrow would cut the fraction off a float. A cast refuses that.
-        return pa.array(given) if pa.types.is_integer(self.type) and self.type != pa.uint64() else pa.array(given, self.type)
+        # Asked for an integer, pyarrow would cut the fraction off a float, and asked for a decimal it would refuse one. A cast does better.
+        by_cast = pa.types.is_decimal(self.type) or (pa.types.is_integer(self.type) and self.type != pa.uint64())
+        return pa.array(given, None if by_cast else self.type)
 
 
 def load(name: str, source: str, handler: str) -> Callable[..., Any]:

@@ -81,10 +81,10 @@ func (c changer) fitsOneJoin(key joinKey) bool {
 	own, other := c.Columns[key.column].Type, c.probed.Types[len(matches)+key.source]
 	isUnclear := func(when ddl.Match, names ...string) bool {
 		return slices.ContainsFunc(expressionsOf(c.probed.Tree, when), func(e syntax.Node) bool {
-			return e.Any(isSubquery) || slices.ContainsFunc(names, func(name string) bool { return readsBare(e, name) })
+			return e.Any(isSubquery) || e.Any(isPython) || slices.ContainsFunc(names, func(name string) bool { return readsBare(e, name) })
 		})
 	}
-	// A subquery might give another answer each time that its condition is tried. A column of USING would be the source's, and not the table's.
+	// A subquery or a Python function might give another answer each time that its condition is tried. A column of USING would be the source's, and not the table's.
 	return (own == other || rel.IsInteger(own) && rel.IsInteger(other)) && !isUnclear(ddl.Matched, c.Using...) && !isUnclear(ddl.OnlyInSource, c.SourceAlias)
 }
 

@@ -101,7 +101,12 @@ func (w *rewriter) computeOnce(input *rel.Node, e *rel.Expr) (*rel.Node, *rel.Ex
 	e = e.Replace(known).Replace(func(part *rel.Expr) *rel.Expr {
 		if !part.IsPython() && !part.Guards() {
 			return nil
-		} else if !part.CallsPython() || part.Expands() || !part.Within(input.Out) {
+		}
+		if part.Guards() && part.Op != "try" { // every row reaches the first operand, which CASE f(x) WHEN ... repeats in the others
+			input, _ = w.computeOnce(input, part.Args[0])
+			part = part.Replace(known)
+		}
+		if !part.CallsPython() || part.Expands() || !part.Within(input.Out) {
 			return part
 		} else if ref := known(part); ref != nil {
 			return ref

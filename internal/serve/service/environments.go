@@ -93,7 +93,7 @@ func functionsIn(defined ledger.Defined, key ddl.Key) (names []string) {
 // statement begins one about a name, and gives what that is now. The name must be the caller's, or free.
 func (e environments) statement(ctx context.Context, verb ddl.Verb, name, build string) (*definer, ledger.Definition, error) {
 	s, key := e.service, ddl.KeyOf(ddl.Environment, "", name)
-	if err := checkName("environment", name); err != nil {
+	if err := checkName("Python environment", name); err != nil {
 		return nil, ledger.Definition{}, err
 	} else if key.Name == ddl.DefaultEnvironment && !auth.From(ctx).May(auth.Administer) {
 		return nil, ledger.Definition{}, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("only an administrator may change the %s, in which other users' functions run", key))

@@ -231,7 +231,9 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 		return j, err
 	}
 	query, err := s.prepare(ctx, &spec, true)
-	if err != nil {
+	if err != nil && len(piece.PythonIn(spec.Expanded)) > 0 { // its excerpt would show encoded Python
+		return j, withoutPosition(err)
+	} else if err != nil {
 		return j, err
 	}
 	if err := cmp.Or(checkLinked(spec, query), refuseUnplaceable(ctx, s, spec, query)); err != nil {
