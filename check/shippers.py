@@ -1,6 +1,7 @@
 """Shippers that feed a table with a watermark and a copy by key, and the jobs that read it. streams.py judges them."""
 
 import datetime
+import re
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ import restarts
 from clients import ENDED, Client, Shift
 from history import UNFOLLOWED
 from streams import CHAIN, CORRECTION, CREATE, LATE, ON_TIME, QUERY, STATE, TABLE, write_chain
-from writers import await_end, define
+from writers import define
 from writes import is_doomed
 
 FIRST_DAY = datetime.date(2012, 1, 1)  # It gets late lots for ever, and no chain reads it.
@@ -18,6 +19,7 @@ SHIPPERS, LOTS_EACH = 3, 2  # Of a day at a site.
 LATE_SHIPPERS = 6
 CALM_NIGHTS = 5  # At most.
 DARK_S = 15
+PASSED_OVER = re.compile(rf"at site (\w+), this site passed over files as loaded while it was cut off.*?`braid forgo {TABLE} (day=[\d-]+)`")
 READS = {"direct": ["sql", UNFOLLOWED + "FROM {}"], "job": ["sql", UNFOLLOWED + "FROM {} ORDER BY ALL"], "download": ["get", "{}", "-"]}
 
 
@@ -72,11 +74,23 @@ def ship_late(client: Any) -> None:
     time.sleep(client.draw.uniform(0.2, 2))
 
 
+def await_read(client: Any, job: str) -> dict:
+    """A site that passed over a repeated lot in the dark, beside a drop, asks for `braid forgo`. No dropped lot is ever repeated, so none is owed."""
+
+    def wait() -> dict:
+        reply = client.lab.call(client.site(), "wait", job, "--timeout", "6s", what="write")
+        for site, partition in PASSED_OVER.findall(reply["error"]):
+            client.lab.call(site, "forgo", TABLE, partition)
+        return reply
+
+    return client.insist(wait, lambda reply: reply["exit"] == 3 or any(seen["state"] in ENDED for seen in reply["got"]))
+
+
 def read(client: Any, first: int, last: int) -> None:
     lab, submitted = client.lab, client.lab.now()
     query = QUERY.format(table=TABLE, where=f"day BETWEEN '{day(first)}' AND '{day(last)}'")
     for job in client.ask("submit", UNFOLLOWED + query, "--request-id", (name := f"p{next(lab.serial)}"), "--name", name, what="write")["got"]:
-        if (end := await_end(client, job["id"]))["exit"] != 0:
+        if (end := await_read(client, job["id"]))["exit"] != 0:
             lab.record("gave up", submitted, error=f"a read of {TABLE} did not finish: {end['error']}")
             return
         stages = [stage for line in lab.client(client.site(), ["explain", job["id"]], 10)["got"] for stage in line.get("run", {}).get("stages", [])]

@@ -49,6 +49,10 @@ That cause is from reading, and was not reproduced. The trial and its verdict ar
 
 `braid lab up` now allows programs, so ten reproductions that added that key could not start their nodes. They no longer add it, nor restart the nodes only for that.
 
+`TestAJobThatHasWaitedForATwin…` showed a data race in two of two frozen runs. A test's etcd hands every watch the same events, and the wrapper that stands for a site's log shortened their keys in place. `ledgertest` now copies them. Real nodes use neither.
+
+The shippers' readers now run `braid forgo` when a site says that it passed over files in the dark beside a drop, as the message says. Seed 83009 waited for that. No limit or judge changed.
+
 ## Second readings of the others' changes
 
 | Page | Verdict |
@@ -56,3 +60,4 @@ That cause is from reading, and was not reproduced. The trial and its verdict ar
 | [edges-14.md](edges-14.md) | Each row is true, by the diff. `TestAFailedLoadAddsNothing…` follows a narrower promise: a load is now whole for each partition, and `docs/guarantees.md` says so |
 | [cold-14.md](cold-14.md) | The last two rows are as strict. **The first is weaker.** Its excuse rests on braid's own verdict when the job runs alone. The stricter one, which also demands rows that fit on no node, was tried and does not hold for seed 50284. Three seeds are left with no excuse, and nothing shows that they still reach the placement by room |
 | `TestRowsThatLieTogetherStayAtHome`, not listed | Its keys are now text, so that it fails without its rule. Stricter |
+| [clients-14.md](clients-14.md) | By its table, and not by the diff: each refusal that became a feature has a successor on something that is still refused |

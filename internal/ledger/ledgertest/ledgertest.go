@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/protobuf/proto"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/pki"
@@ -33,9 +35,30 @@ import (
 func Open(member *clientv3.Client, self *pki.Identity, files tabledb.Files, sites int) *ledger.Ledger {
 	l := ledger.New(one{member}, self, files, func() int { return sites })
 	log, prefix := clientv3.NewCtxClient(member.Ctx()), "~log/"+string(self.Node().Site())+"/"
-	log.KV, log.Watcher, log.Maintenance = namespace.NewKV(member.KV, prefix), namespace.NewWatcher(member.Watcher, prefix), member.Maintenance
+	log.KV, log.Watcher, log.Maintenance = namespace.NewKV(member.KV, prefix), namespace.NewWatcher(unshared{member.Watcher}, prefix), member.Maintenance
 	l.Log = sitelog.New(kv.Store{Voters: one{log}, Node: self.Node}, &l.TableDB)
 	return l
+}
+
+// unshared gives each watch its own events. A member in this process hands all the same ones, and a namespace shortens their keys in place.
+type unshared struct{ clientv3.Watcher }
+
+func (u unshared) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	shared, own := u.Watcher.Watch(ctx, key, options...), make(chan clientv3.WatchResponse)
+	go func() {
+		defer close(own)
+		for response := range shared {
+			response.Events = slices.Clone(response.Events)
+			for i, event := range response.Events {
+				response.Events[i] = proto.CloneOf(event)
+			}
+			select {
+			case own <- response:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return own
 }
 
 // Client starts an etcd member that opens no socket. It ends with the test.
