@@ -8,7 +8,8 @@ RUN make dist
 
 FROM debian:bookworm-slim
 # The certificates are for object stores and catalogs. Nodes trust each other by the cluster's own authority.
-RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates libstdc++6 && rm -r /var/lib/apt/lists \
+# Python is for users' functions.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates libstdc++6 python3 && rm -r /var/lib/apt/lists \
     && useradd --uid 7400 --user-group --home-dir /etc/braid braid \
     && install -d -o braid -g braid -m 700 /etc/braid /var/lib/braid
 COPY --from=build /src/bin/dist/*/braid /usr/local/bin/

@@ -163,6 +163,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Postgres clients](postgres.md): the catalog is our own tables in DuckDB, since 84 of 136 clients' queries fail on DuckDB's; ADBC is bound by its own CPU
 - [Exit statuses](exit-statuses.md): watch a program's processes with ptrace, in place of 1,417 lines that read its shell scripts; a failure that is meant needs `unchecked`
 - [Confining programs](confinement.md): namespaces that braid sets up itself, input from a file, and Docker's list of system calls
+- [Python functions](python-functions.md): the code travels in the SQL, so nothing reuses a replaced function; the finished plan is checked for repeated calls; DuckDB's chunks are not full
+- [Environments](environments.md): built once by uv, and held in chunks at every site, so a new model crosses without its packages
 - [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair
 - [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
 - [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor

@@ -184,6 +184,7 @@ func (p planner) slicesToPackAgainst(steps order.Steps, bases piece.Cover, piece
 	sliced, parts := p.stage.against(steps.Group, func(_ int, q slicePart) bool {
 		// The rows of one that went into a base would count twice.
 		picked := q.isAt(steps.PartTo) && p.catalog.files[q.Hash] != nil && !bases.Contains(piece.Share(q.reader))
+		picked = picked && (q.stored == nil || !p.stage.feed.Stage.CallsPython()) // a copy's rows would be mapped again, and no Pack calls Python
 		justOwn = justOwn && picked == (q.reader == p.stage.share)
 		return picked
 	})

@@ -1,0 +1,68 @@
+# Python functions in SQL
+
+**Problem.** Fraud jobs score rows with a model. A program could do that only after copying the day to a second site: 9.5 MB on the links, where the same rule in SQL sent 4.9 kB. A 30 MB model was refused.
+[Environments](environments.md) has how the model gets to the nodes.
+
+## How a call reaches a task
+
+| Option | Why not, or why |
+|---|---|
+| A table of functions beside the SQL, in the query, the stage and each recipe | Everything that is named by its SQL (stages, slices, shared maps, the planner's cache) would have to remember it. One that forgot would reuse a replaced function's results. Not built |
+| The code in the function's name | DuckDB's "did you mean" and `duckdb_functions()` would show one user's code to the next user of that instance. Not built |
+| **The code and the environment's id as the call's first argument** | Chosen. Replacing either changes the SQL, and so every name. It costs a limit of 32 KiB on the code, and `explain` must put the names back |
+
+DuckDB's C interface fixes a scalar function's type when it is registered. So the result's type is in the name, and an instance registers each name when it first sees it.
+A function is a kind of macro in the ledger, which gave it schemas, owners, `OR REPLACE`, views, the check at submission and the refusal of a stale retry for nothing.
+
+## One value for each row
+
+Rule 4 already keeps two runs of a map apart. But braid had no function that varies, so much else assumed that an expression can be computed twice:
+
+| Where | What would have happened | Remedy |
+|---|---|---|
+| A filter moves through a select list, or is tried early and late | `WHERE r > 0.5` passes rows whose `r` is 0.1 | To the rules a call `Raises`, and a pass makes it a column |
+| An alias, `avg`, or `CASE f(x) WHEN` repeats a call | The same, at twice the CPU | That pass shares equal calls |
+| A semi-join filter, a threshold or a shared scan reads a flow twice | Keys of one run filter rows of another | The finished plan's calls are counted. If it has too many, it is made again with the values kept as a stage's output |
+| Sums of floats are left out of fingerprints | Two runs look alike | Not above a function that may vary |
+| A packed part is rebuilt by reducing again | The rebuilt part differs | Not if the reduce calls Python |
+| `DELETE ... WHERE f(day)` deletes whole partitions; a MERGE's `ON` is joined twice | Too many rows go | Rows go one by one; that MERGE is refused |
+| A MERGE's one-join form repeats each condition for every column | **Found by hand, after the first landing:** 12,524 of 25,124 updated rows got another clause's NULL | Such a MERGE takes two joins |
+| Slices and shared maps | Yesterday's values of a function that reads the clock | Only with `DETERMINISTIC`. Spark assumes that by default, but braid cannot tell |
+
+Counting calls in the finished plan was chosen over teaching each rule, since a rule that is added later is covered too. `TestNoRuleRepeatsACallOfPython` runs every rule's example over tables whose numbers come from a function.
+A cache of values by their arguments was rejected unbuilt: it does not reach across stages, and would hash every row.
+
+The price is that a filter which calls Python is not pushed below a join. Pushing it once, as Spark does, would show it rows that the join drops, and braid promises that those cannot fail a query.
+
+## Interpreters
+
+A process serves one job. One for each function would load a model less often, but a function could then remember a restricted table's rows and return them in another user's job.
+So each job pays for its imports once on each slot that it uses. A slot keeps other jobs' idle interpreters while they fit in a quarter of its memory, and for 30 s.
+
+Batches cross a pipe as Arrow messages. The answer is decoded under the kernel's own schema and validated in full, since DuckDB reads it outside the sandbox.
+A batch of 2,048 rows costs about 190 µs on a machine at a load of 150: 70 in Python and 120 in the kernel, with no symbol above 3% in `perf`. Blocking reads in place of Go's poller changed nothing (181 to 199 µs against 188 to 203), and were dropped.
+
+**Wrong guess: that DuckDB's chunks are full.** After a filter that passes 1% of the rows it called the handler with 20 at a time, and a model costs nearly as much for 20 rows as for 2,048. With 4 million rows in plain DuckDB:
+
+| Between the filter and the call | Rows in a call, at 1% | CPU if all rows pass |
+|---|---|---|
+| Nothing, or a materialized CTE | 20 | 0.52 s |
+| A positional join with an empty table | 20, since it becomes a scan | 0.49 s |
+| **The same, over `OFFSET 0`** | 2,005 | 0.67 s |
+| `ntile(1) OVER ()` | 2,005 | 0.74 s |
+| A sort by row number | 2,005 | 0.94 s |
+| `count(*) OVER ()` | 2,005 | 1.11 s |
+
+A call inside a `CASE` still gets only the rows of its branch.
+
+## The targets
+
+The figures are still to be added.
+
+## Not done
+
+- **Larger batches.** They would spread both the 190 µs and a model's own cost for each call, which is most of scikit-learn's at 2,048 rows. A scalar function cannot see ahead, so this needs a table function that reads the rest of the query.
+- **Forking from a loaded interpreter,** which would spare each job its imports and share a model's pages between slots. Each fork would need a sandbox of its own.
+- Idle interpreters are not counted against the memory of a task that calls no Python.
+- `TRY` cannot catch a function's error: DuckDB refuses it around a volatile function.
+- Within one job a function can carry a value from one call to another, which residency does not trace. Nor does it trace what a filter reveals.
