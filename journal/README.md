@@ -220,6 +220,9 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Summing first](slices-sums-first.md): slices for jobs that join a small table, use their date or filter on wrong clocks; why no table's hash is in a recipe
 - [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed
 - [Reads with no job](direct-reads.md): run the query where a part lies, confirm the name meanwhile, and what stays a job
+- [Uploads from a notebook](uploads.md): a transaction's change waits on the node, and is one statement at `COMMIT`
+- [Translating Spark SQL](spark-translator.md): SQLGlot parses, and a table of functions translates or refuses
+- [A drain's rounds of consensus](drain-rounds.md): from 13 to 6, and a failed seed that they explain
 - [Flight SQL](flight-sql.md): the ticket is the SQL; DuckDB makes the batches
 - [A quorum that lasts for seconds](short-quorum.md): a lost voter is replaced before anything is added, and what a new leader may believe
 - [A drain's moves share writes](drain-batches.md): each load still moves by itself, and the heir groups the writes

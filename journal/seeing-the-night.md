@@ -32,3 +32,13 @@ It suggests removing a site only when its missing partitions span five days; bef
 
 It answers on a standing lab's socket, so `braid lab exec`, `event` and `down` work on it, and no new verb was needed. While it stays, it no longer slows a link by itself, which would undo the user's change.
 Its jobs' deadlines went from about 20 s to 3 minutes, so that they outlast the cut that it suggests.
+
+## What a new user missed
+
+A trial in a browser found nine faults and five smaller ones. `TestALongNightHidesNothing` has them, but for the lab's address and the monitor's view, which have tests of their own.
+
+- **One zone.** Partitions and messages are in UTC, so the page is too. The browser's zone would have meant rewriting times inside messages.
+- **Failed jobs** have a list of their own of 500, and are counted before any list is cut.
+- **A monitor** is told which dark sites a job waits for, since the banner names those anyway. The rest of the note stays hidden.
+- **Tonight's work** begins after the last half hour without an open job. "Since the oldest open job" would fall each time that job ended. On a cluster that is never idle it covers the whole day.
+- **The first seven seconds after a cut** now say why the page is empty. They are not shorter, since a site that has not answered yet is neither dark nor well.

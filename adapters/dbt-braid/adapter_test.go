@@ -19,7 +19,7 @@ func TestDbtsOwnAdapterTests(t *testing.T) {
 	cmd := exec.CommandContext(t.Context(), labtest.Program(t), "env", "--", pytest, "-q", "-p", "no:cacheprovider", "--rootdir", t.TempDir(), here+"/tests")
 	cmd.Dir = t.TempDir()
 	cmd.Env = slices.Concat(os.Environ(), labtest.Env, []string{
-		client.ProfileEnv + "=" + c.Profile("a"), "PYTHONPATH=" + here, "PYTHONDONTWRITEBYTECODE=1", "HOME=" + cmd.Dir,
+		client.ProfileEnv + "=" + c.Profile("a"), "BRAID=" + labtest.Program(t), "PYTHONPATH=" + here, "PYTHONDONTWRITEBYTECODE=1", "HOME=" + cmd.Dir,
 		"DO_NOT_TRACK=1", "DBT_SEND_ANONYMOUS_USAGE_STATS=false",
 	})
 	if printed, err := cmd.CombinedOutput(); err != nil {

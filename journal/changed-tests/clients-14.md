@@ -2,7 +2,7 @@
 
 | Test | It checked | It now checks | Why |
 |---|---|---|---|
-| `pgwire`, `testWritesInPgx` | An `INSERT` after `BEGIN` is refused, so the table is empty after `ROLLBACK` | The `INSERT` is accepted, an `UPDATE` is refused, and the table is still empty after `ROLLBACK` | A transaction may now change one table. `testTransactions` has sixteen more stories |
+| `pgwire`, `testWritesInPgx` | An `INSERT` after `BEGIN` is refused, so the table is empty after `ROLLBACK` | The `INSERT` is accepted, an `UPDATE` is refused, and the table is still empty after `ROLLBACK` | A transaction may now change one table. `testTransactions` has eighteen stories |
 | `pgwire`, `statements.txtar` | `DROP TABLE` after `BEGIN` is refused, and the table stays | It stays if the connection ends without `COMMIT`, and if a second change is refused before `COMMIT` | The same |
 | The same | `CREATE TABLE t (n INTEGER)` is refused | It is refused with `PRIMARY KEY` | Columns may now be listed with their types |
 | `pgwire`, `psql.txtar` | `CREATE TEMP TABLE` is refused by name | `CREATE SEQUENCE` is | Temporary tables exist |

@@ -29,6 +29,8 @@ type change struct {
 	closed bool
 	// defined has the SQL tables, views and schemas as of the first statement.
 	defined []*api.Relation
+	// zone and path are the settings by which its statements are read, though they run later.
+	zone, path string
 
 	// table is the one that it creates or fills. Dropped is one that it drops, which the table must then replace.
 	table, dropped               *catalog.Relation
@@ -91,18 +93,20 @@ func isRows(statement *ddl.Statement) bool {
 }
 
 // nextChange gives the transaction's change for one more statement. Outside a transaction it gives a new one.
-func (t *transaction) nextChange(ctx context.Context, cluster *client.Client) (*change, error) {
+func (t *transaction) nextChange(ctx context.Context, cluster *client.Client, now settings) (*change, error) {
 	c := t.pending()
 	if c == nil {
 		defined, err := cluster.Catalog(ctx, &api.CatalogRequest{DefinedOnly: true, Current: true})
 		if err != nil {
 			return nil, err
 		}
-		if c = (&change{defined: defined.Relations}); t != nil {
+		if c = (&change{defined: defined.Relations, zone: now[zoneSetting], path: now["search_path"]}); t != nil {
 			t.change = c
 		}
 	}
-	c.steps++
+	if c.steps++; c.zone != now[zoneSetting] || c.path != now["search_path"] {
+		return nil, errorf(inTransaction, "a transaction's changes must have one time zone and one search path; set those first")
+	}
 	return c, nil
 }
 
@@ -111,7 +115,7 @@ func (st step) addRows(ctx context.Context, s *session, add func(c *change, plac
 	if err := st.admit(ctx, s); err != nil {
 		return 0, err
 	}
-	c, err := s.transaction.nextChange(ctx, s.client)
+	c, err := s.transaction.nextChange(ctx, s.client, s.settings)
 	if err != nil {
 		return 0, err
 	}
@@ -135,7 +139,7 @@ func (st step) hold(ctx context.Context, s *session) (*result, error) {
 		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not say how many rows it changes before COMMIT; "+
 			"end the block, or turn on your driver's autocommit", st.Tag())
 	}
-	c, err := s.transaction.nextChange(ctx, s.client)
+	c, err := s.transaction.nextChange(ctx, s.client, s.settings)
 	if err != nil {
 		return nil, err
 	}
@@ -377,6 +381,7 @@ func (c *change) refuseStaleRead(ctx context.Context, s *session, query string) 
 
 // commit carries out the change as one statement.
 func (c *change) commit(ctx context.Context, s *session) (err error) {
+	s.settings = s.settings.with(zoneSetting, c.zone).with("search_path", c.path) // until the transaction has ended
 	st := c.alone
 	switch {
 	case st != nil:

@@ -222,7 +222,7 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 
 // finishJob runs a job with the session's settings, and passes on its warnings.
 func (s *session) finishJob(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
-	req.AllowPartial, req.TimeZone, req.SearchPath = s.settings[partialSetting] == "on", s.settings.zone(), s.temporary.before(s.settings)
+	s.settings.request(req).SearchPath = s.temporary.before(s.settings)
 	s.words.Release() // the job may wait for hours
 	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {

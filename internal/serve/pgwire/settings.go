@@ -12,6 +12,9 @@ import (
 	"time"
 	_ "time/tzdata" // a node's machine need not have the zones
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"braid/api"
 	"braid/internal/plan/syntax"
 )
 
@@ -36,6 +39,8 @@ const (
 	// fixedTypesSetting fails a statement if a column of its input changes its type before the job has that input. It is for a client that has
 	// shaped its target by those types and can start again, as dbt's adapter does. Others would only lose the statement. See journal/bugs/M3461.md.
 	fixedTypesSetting = "braid.fixed_types"
+	// These are --priority and --deadline for each of a session's jobs.
+	prioritySetting, deadlineSetting = "braid.priority", "braid.deadline"
 	// resendSetting lets a client that has lost its connection send its statements again; see resend.go.
 	resendSetting   = "braid.resend_id"
 	zoneSetting     = "TimeZone"
@@ -49,6 +54,8 @@ const (
 var definitions = []definition{
 	{partialSetting, "off", false, onOrOff},
 	{fixedTypesSetting, "off", false, onOrOff},
+	{prioritySetting, "0", false, priority},
+	{deadlineSetting, "0", false, deadline},
 	{resendSetting, "", false, anything},
 	{zoneSetting, "UTC", true, zoneName},
 	{timeoutSetting, "0", false, duration},
@@ -127,6 +134,30 @@ func (s settings) zone() string {
 func (s settings) location() *time.Location {
 	location, _ := time.LoadLocation(s.zone()) // zoneName has loaded it
 	return location
+}
+
+// request has what the settings say of a job.
+func (s settings) request(req *api.SubmitRequest) *api.SubmitRequest {
+	priority, _ := strconv.ParseInt(s[prioritySetting], 10, 32) // both have been checked
+	if deadline, _ := time.ParseDuration(s[deadlineSetting]); deadline > 0 {
+		req.Deadline = durationpb.New(deadline)
+	}
+	req.Priority, req.AllowPartial, req.TimeZone = int32(priority), s[partialSetting] == "on", s.zone()
+	return req
+}
+
+func priority(value string) (string, error) {
+	if _, err := strconv.ParseInt(value, 10, 32); err != nil {
+		return "", errors.New("write a whole number")
+	}
+	return value, nil
+}
+
+func deadline(value string) (string, error) {
+	if length, err := time.ParseDuration(value); err != nil || length < 0 {
+		return "", errors.New("write it as 90s, 45m or 2h, or 0 for none")
+	}
+	return value, nil
 }
 
 func (s settings) timeout() time.Duration {

@@ -296,7 +296,7 @@ func (u *upload) stage(ctx context.Context, s *session, c *change) (queries []st
 		own := fmt.Sprint(name, "_", i+1)
 		queries = append(queries, "FROM public."+own)
 		group.Go(func() (err error) {
-			req := &api.SubmitRequest{Name: own, Sql: u.query(chunk) + guard, TimeZone: s.settings.zone()}
+			req := s.settings.request(&api.SubmitRequest{Name: own, Sql: u.query(chunk) + guard})
 			if jobs[i], err = s.client.Run(ctx, req, nil); err == nil {
 				err = failureOf(jobs[i])
 			}

@@ -42,7 +42,9 @@ func testTransactions(t *testing.T, c *labtest.Cluster) {
 		{"CREATE TABLE t (k INT); COMMIT", "already exists", "1 4"},
 		{"INSERT INTO crates VALUES (1); COMMIT", "cannot change a loaded table", "1 4"},
 		{"SET TRANSACTION READ ONLY; INSERT INTO t VALUES (2); COMMIT", "read_only", "1 4"},
-		{"SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; CREATE TABLE IF NOT EXISTS t (k INT); INSERT INTO t VALUES (2); COMMIT", "", "1 2 4"},
+		{"INSERT INTO t VALUES (2); SET TimeZone = 'Asia/Tokyo'; INSERT INTO t VALUES (3); COMMIT", "one time zone", "1 4"},
+		{"INSERT INTO t SELECT hour(TIMESTAMPTZ '2027-01-04 09:00+00'); SET LOCAL TimeZone = 'Asia/Tokyo'; COMMIT", "", "1 4 9"},
+		{"SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; CREATE TABLE IF NOT EXISTS t (k INT); INSERT INTO t VALUES (2); COMMIT", "", "1 2 4 9"},
 		{"DELETE FROM t; INSERT INTO t VALUES (5), (6); COMMIT", "", "5 6"},
 		{"DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT min(kg) AS k FROM crates; INSERT INTO t VALUES (7); COMMIT", "", "1 7"},
 	} {

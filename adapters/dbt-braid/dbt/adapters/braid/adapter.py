@@ -1,6 +1,7 @@
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from decimal import Decimal
+from typing import Any
 
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
@@ -47,6 +48,32 @@ class BraidAdapter(SQLAdapter):
 
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "delete+insert", "merge", "insert_overwrite", "microbatch"]
+
+    def pre_model_hook(self, config: Mapping[str, Any]) -> list[str]:
+        """Gives the model's jobs its priority and deadline."""
+        given = {name: value for name in ("priority", "deadline") if (value := config.get(name, config.get("meta", {}).get(name))) is not None}
+        for name, value in given.items():
+            self.execute(f"set braid.{name} = {literal(value)}")
+        return list(given)
+
+    def post_model_hook(self, config: Mapping[str, Any], context: list[str]) -> None:
+        if context:
+            self.connections.end_session()
+
+    @available
+    def contract_breaches(self, declared: Mapping[str, Mapping[str, Any]], found: list[BraidColumn]) -> list[str]:
+        """Compares a query's columns with its contract's, by name and exact type."""
+        types = {self.fold(column.name): column.dtype for column in found}
+        breaches = []
+        for column in declared.values():
+            name, wanted = column["name"], column.get("data_type")
+            if (has := types.pop(self.fold(name), None)) is None or not wanted:
+                breaches.append(f"{name} is missing from the query" if has is None else f"{name} has no data_type in the contract")
+                continue
+            wanted, has, _ = self.types_to_hold(self.Column.translate_type(wanted), has)
+            if wanted != has:
+                breaches.append(f"{name} is {has} in the query, and {wanted} in the contract")
+        return breaches + [f"{name} is missing from the contract" for name in types]
 
     @available
     def signature(self) -> str:

@@ -1,4 +1,6 @@
+import itertools
 import os
+import selectors
 import threading
 import uuid
 from contextlib import contextmanager
@@ -137,17 +139,39 @@ class BraidConnectionManager(SQLConnectionManager):
 class Session(psycopg2.extensions.connection):
     # These are the settings that its last statement left.
     settings = frozenset()
+    is_ready = False
+
+
+def wait(handle: Session) -> None:
+    """Waits for the node in libpq's place. psycopg2 then passes each notice on as it comes, so a model says why it waits while it does."""
+    limit = None if getattr(handle, "is_ready", True) else float(os.environ.get("PGCONNECT_TIMEOUT", SILENCE_S)) or None
+    while (state := handle.poll()) != psycopg2.extensions.POLL_OK:
+        with selectors.DefaultSelector() as selector:
+            selector.register(handle.fileno(), selectors.EVENT_READ if state == psycopg2.extensions.POLL_READ else selectors.EVENT_WRITE)
+            if not selector.select(limit):
+                raise psycopg2.OperationalError(f"the node did not answer within {limit} s")
+
+
+psycopg2.extensions.set_wait_callback(wait)
 
 
 def connect(c):
-    handle = psycopg2.connect(
-        dbname=c.database, user="dbt", host=c.host, port=c.port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
-        options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}", connection_factory=Session,
-        connect_timeout=os.environ.get("PGCONNECT_TIMEOUT", SILENCE_S), **KEEPALIVE,
-    )
-    handle.autocommit = True
-    handle.notices = Warnings()
-    return handle
+    """Tries each node in turn, since libpq gives up on a silent one only if it does the waiting."""
+    hosts = (c.host or os.environ.get("PGHOST", "")).split(",")
+    ports = str(c.port or os.environ.get("PGPORT", "")).split(",")
+    failures = []
+    for host, port in zip(hosts, itertools.cycle(ports)):
+        try:
+            handle = psycopg2.connect(
+                dbname=c.database, user="dbt", host=host, port=port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
+                options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}", connection_factory=Session, **KEEPALIVE,
+            )
+        except psycopg2.OperationalError as error:
+            failures.append(f"{host}:{port}: {str(error).strip()}")
+            continue
+        handle.autocommit, handle.notices, handle.is_ready = True, Warnings(), True
+        return handle
+    raise psycopg2.OperationalError("\n".join(failures))
 
 
 def reconnect(connection, settings):

@@ -14,7 +14,7 @@
   {% do braid_run_pre_hooks() %}
   {% do braid_revoke_others(relation) %}
   {% call adapter.again_if_types_change() %}
-    {% do braid_write_rows(existing, relation, strategy) %}
+    {% do braid_write_rows(existing, relation, strategy, braid_under_contract('table', relation, sql)) %}
   {% endcall %}
   {% do braid_drop_leftover(make_backup_relation(relation, 'table')) %}
   {{ run_hooks(post_hooks, inside_transaction=True) }}
@@ -24,9 +24,9 @@
 {% endmaterialization %}
 
 {# The statement's job may wait for a load, or list attached files, that widens a source once more. It then fails before it has changed anything. #}
-{% macro braid_write_rows(existing, relation, strategy) %}
-  {% set columns, checks, undo = braid_apply_schema_changes(existing, relation, sql) %}
-  {% set source = '(\n' ~ sql ~ '\n)' %}
+{% macro braid_write_rows(existing, relation, strategy, query) %}
+  {% set columns, checks, undo = braid_apply_schema_changes(existing, relation, query) %}
+  {% set source = '(\n' ~ query ~ '\n)' %}
   {% call adapter.undo_on_failure(undo) %}
     {% do run_query('set braid.fixed_types = on') %}
     {% call statement('main') -%}

@@ -4,8 +4,8 @@
   {% for unsupported in ['indexes', 'persist_docs'] if config.get(unsupported) %}
     {{ exceptions.raise_compiler_error('braid has no ' ~ unsupported ~ '; remove that setting') }}
   {% endfor %}
-  {% if config.get('contract') and config.get('contract').enforced %}
-    {{ exceptions.raise_compiler_error('braid does not enforce contracts; use tests') }}
+  {% if config.get('contract') and config.get('contract').enforced and model.resource_type != 'model' %}
+    {{ exceptions.raise_compiler_error('braid enforces the contracts only of models; use tests') }}
   {% endif %}
 {% endmacro %}
 
@@ -32,6 +32,7 @@
   {% set existing = load_cached_relation(this) %}
 
   {% do braid_run_pre_hooks() %}
+  {% set query = braid_under_contract(kind, relation, query) %}
   {% do braid_drop_leftover(make_intermediate_relation(relation)) %}
   {% do braid_revoke_others(relation) %}
   {% if existing is not none and existing.type != kind %}
