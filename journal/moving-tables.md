@@ -29,6 +29,12 @@ Which column, and how far back, comes from what named jobs and statements have s
 - A large move may give homes to keys that have none. It is not allowed to choose the family's homes afresh, as a slice that has outgrown them does.
 - Copies no longer yield to compactions, which they took for users' jobs.
 
+## Fewer rows go astray
+
+A run on 30 machines had only about a third of its copies, since one site ran out of room. That was under the 60% at which a staging job follows its copy, so `stg_scans` stayed where it lay,
+and `fct_journeys` shuffled it: 10.7 and 5.6 GB. The 60% counted only the staging job's own bytes. But a copy exists because later jobs shuffle by its key, so a quarter is now enough.
+In the same run `fct_shipments` was divided by `customer`, and its readers join by `shipment`. Of two copies that have about as much, the earlier column now wins, so the choice no longer turns on which copy is an hour ahead. Neither change has been timed.
+
 ## What it gained
 
 Seed 5101 of `bench/warehouse.py --form small --scale 0.4 --links-s 14 --lift 4 --hour-s 14 --earlier 1 --mode copies`, changed to one node a site and no faults, on five shared cores.

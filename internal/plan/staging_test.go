@@ -58,3 +58,18 @@ func TestAStagingJobThatJoinsASmallTableIsDividedWithoutStatistics(t *testing.T)
 		t.Errorf("its two million rows are guessed at %d bytes, and divided by %q\n%s", last.Bytes, last.DividedBy, show(p))
 	}
 }
+
+func TestAStagingJobFollowsACopyThatIsBehindAndPrefersItsFirstColumn(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		shipment, card float64
+		want           string
+	}{{0.1, 0, ""}, {0.3, 0, "shipment"}, {0.85, 0.96, "shipment"}, {0.4, 0.96, "card"}} {
+		payments := sketch("payments", 4e6, "shipment BIGINT 4000000", "card BIGINT 2000000")
+		payments.Copied = map[string]float64{"shipment": c.shipment, "card": c.card}
+		p := must(plan.Make(t.Context(), pool, plan.Query{SQL: "FROM payments", Now: now, Tables: []plan.Table{payments}}))
+		if got := p.Stages[0].DividedBy; got != c.want {
+			t.Errorf("%+v: it is divided by %q", c, got)
+		}
+	}
+}

@@ -21,7 +21,10 @@ const (
 	stretchRows = 1024
 	// LeastAhead is the share of an output's rows that must be at their homes already, for it to be divided by a key.
 	// Each of the others then crosses a link about 1.7 times, where at home it would cross once, as a second copy.
+	// A copy needs only leastCopied, since it shows that later jobs would shuffle those rows by its key anyway.
 	LeastAhead = 0.6
+	// An earlier column is preferred if its copy has nearlyAsCopied of the best one's rows. So a table's nights are all divided alike.
+	nearlyAsCopied = 0.75
 	// leastDivided is the bytes of an output below which one group for each pair of homes costs more than its second copy.
 	leastDivided = 64 << 10
 	// fewPartitions of a table may all be in each of a statement's files. More are better kept apart, as their input has them.
@@ -134,7 +137,7 @@ func mainScan(n *rel.Node) *rel.Node {
 	return nil
 }
 
-// copiedColumn finds the output's column by which most of its rows lie in a copy, if one does.
+// copiedColumn finds the output's column by which much of its rows lie in a copy, if one does.
 func (p *placer) copiedColumn() *rel.Column {
 	if p.rows.bytes() < leastDivided {
 		return nil
@@ -142,11 +145,11 @@ func (p *placer) copiedColumn() *rel.Column {
 	if slices.ContainsFunc(p.Columns, func(c piece.Column) bool { return c.Name == piece.MarkerColumn }) {
 		return p.rewrittenKey()
 	}
-	best := slices.MaxFunc(p.Query.Columns, func(a, b *rel.Column) int { return cmp.Compare(p.rows.copied(a), p.rows.copied(b)) })
-	if p.rows.copied(best) < LeastAhead {
-		return nil
+	most := slices.Max(rel.Each(p.Query.Columns, p.rows.copied))
+	if i := slices.IndexFunc(p.Query.Columns, func(c *rel.Column) bool { return p.rows.copied(c) >= max(leastCopied, nearlyAsCopied*most) }); i >= 0 {
+		return p.Query.Columns[i]
 	}
-	return best
+	return nil
 }
 
 // rewrittenKey is copiedColumn for an UPDATE or a MERGE, whose every column is an old or a new value by a CASE. Few rows
