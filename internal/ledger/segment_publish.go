@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -171,12 +172,17 @@ func changeTable(t *txn, j *Job, columns []piece.Column, w *tableWrite) (reason 
 	return "", err
 }
 
+const gaveWay = "it gave way, since "
+
+// GaveWay reports whether a compaction has lost a race with a statement.
+func (j Job) GaveWay() bool { return j.State == Cancelled && strings.HasPrefix(j.Reason, gaveWay) }
+
 // giveWay ends a job for the reason that changeTable gave, unless that gave an error.
 func giveWay(t *txn, j Job, reason string, at time.Time, err error) (Job, error) {
 	if t.Discard(); err != nil {
 		return j, err
 	} else if j.Does(Compact) {
-		return j.Cancel("it gave way, since "+reason, at)
+		return j.Cancel(gaveWay+reason, at)
 	}
 	return j.Fail(j.Attempt, j.Epoch, reason+", so this one has changed nothing", at)
 }

@@ -86,6 +86,8 @@ type compaction struct {
 	segments []ledger.SegmentID
 	order    []string
 	family   piece.ID // at whose homes it writes them, if it is a move
+	// indivisible says that a part of it would gain nothing.
+	indivisible bool
 }
 
 // choose gives a table's next compaction, which has no segments if it needs none.
@@ -96,7 +98,7 @@ func choose(outputs []output, partitionBy []string) compaction {
 	for i, o := range outputs {
 		switch key := o.Segments[0].DividedBy; {
 		case o.isScattered(): // sorting a part of it would leave each partition in as many batches
-			return compaction{segments: batchOf(o.bytes(), o), order: partitionBy}
+			return compaction{segments: batchOf(o.bytes(), o), order: partitionBy, indivisible: true}
 		case !o.isWasteful():
 		case key == "" || slices.Contains(partitionBy, key):
 			return compaction{segments: batchOf(batchBytes, o), order: []string{piece.RowColumn}}
@@ -106,9 +108,9 @@ func choose(outputs []output, partitionBy []string) compaction {
 	}
 	small := mergeable(outputs)
 	if key := commonKey(small); key != "" && len(partitionBy) == 0 {
-		return compaction{segments: batchOf(batchBytes, small...), order: []string{key}}
+		return compaction{segments: batchOf(batchBytes, small...), order: []string{key}, indivisible: true}
 	}
-	return compaction{segments: batchOf(batchBytes, small...), order: partitionBy}
+	return compaction{segments: batchOf(batchBytes, small...), order: partitionBy, indivisible: true}
 }
 
 // withChanges adds the later and smaller outputs that are divided by the same key, and have no other partitions. So a table that is merged into becomes one output again.

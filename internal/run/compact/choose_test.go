@@ -137,3 +137,18 @@ func TestAStateTableStaysCheapToReadNightAfterNight(t *testing.T) {
 		t.Errorf("the table was written again %d times", rewritten)
 	}
 }
+
+func TestACompactionOfABusyTableShrinksUntilItFitsAndThenGoesOn(t *testing.T) {
+	var p progress
+	now, gaveWay := time.Now(), ledger.Job{State: ledger.Cancelled, Reason: "it gave way, since a statement has changed the rows that it was compacting"}
+	p.waited(1, now.Add(-mostWaits*time.Minute))
+	var got []string
+	for version, j := range []ledger.Job{gaveWay, gaveWay, {State: ledger.Finished}, gaveWay, gaveWay, {State: ledger.Finished}} {
+		due := p.waited(int64(2+version), now) >= time.Minute
+		got = append(got, fmt.Sprint(len(p.fit(compaction{segments: make([]ledger.SegmentID, 8)}).segments), due))
+		p.ended(j, now)
+	}
+	if want := []string{"8 true", "4 true", "2 true", "2 true", "1 true", "1 false"}; !slices.Equal(got, want) {
+		t.Errorf("it took %q, not %q", got, want)
+	}
+}

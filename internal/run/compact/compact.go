@@ -26,6 +26,7 @@ import (
 
 const (
 	lookEvery, lookWithin = 5 * time.Second, time.Minute
+	peekEvery             = 100 * time.Millisecond
 	// A table that has not changed is looked at again after this long, since its outputs age.
 	reviewAfter = time.Hour
 	// The wait doubles with each compaction in a row that has not finished, at most so many times.
@@ -47,25 +48,10 @@ func New(book *ledger.Ledger, site piece.Site, inCharge func() bool) Compactor {
 	return Compactor{book, site, inCharge}
 }
 
-// progress is what a lead remembers of one table.
-type progress struct {
-	// tidyVersion needed no compaction at tidyAt, nor a move to tidyFor.
-	tidyVersion int64
-	tidyFor     destination
-	tidyAt      time.Time
-	// One has been due from dueSince on, and the table has had dueVersion from restsSince on.
-	dueVersion           int64
-	dueSince, restsSince time.Time
-	// job is the last compaction, until it is seen to have ended.
-	job         tabledb.JobID
-	failedLoads int
-	moves       moves
-}
-
 // Run does a lead's duty until the context ends.
 func (c Compactor) Run(ctx context.Context) {
 	tables := map[tabledb.JobID]*progress{}
-	for ctxtime.Sleep(ctx, lookEvery) {
+	for c.rest(ctx, tables) {
 		if !c.inCharge() {
 			continue
 		}
@@ -75,6 +61,25 @@ func (c Compactor) Run(ctx context.Context) {
 			slog.Info("compact tables; will try again", "err", err) // which costs only time, and so is no warning
 		}
 	}
+}
+
+// rest lasts until the next look, or until a statement has ended for which a compaction waits. It is false once the context has ended.
+func (c Compactor) rest(ctx context.Context, tables map[tabledb.JobID]*progress) bool {
+	for range lookEvery / peekEvery {
+		if !ctxtime.Sleep(ctx, peekEvery) {
+			return false
+		}
+		for _, p := range tables {
+			if p.behind == "" {
+				continue
+			}
+			if j, err := c.book.Local().Job(ctx, p.behind); err != nil || j.State != ledger.Running {
+				p.behind = ""
+				return true
+			}
+		}
+	}
+	return true
 }
 
 func (c Compactor) round(ctx context.Context, tables map[tabledb.JobID]*progress, now time.Time) error {
@@ -116,8 +121,7 @@ func (c Compactor) tend(ctx context.Context, d ledger.Definition, to destination
 	if err != nil {
 		return err
 	} else if len(strays) > 0 && p.moves.areDue(now) {
-		p.job, err = c.begin(ctx, to.move(strays).spec(table, d))
-		return err
+		return c.begin(ctx, to.move(strays).spec(table, d), p)
 	}
 	next := choose(outputs, d.PartitionBy)
 	if len(next.segments) == 0 {
@@ -127,8 +131,7 @@ func (c Compactor) tend(ctx context.Context, d ledger.Definition, to destination
 	if policy, err := keep.ReadPolicy(ctx, from); err != nil || p.waited(table.Version, now) < policy.Replaced {
 		return err
 	}
-	p.job, err = c.begin(ctx, next.spec(table, d))
-	return err
+	return c.begin(ctx, p.fit(next).spec(table, d), p)
 }
 
 func (c compaction) spec(table *ledger.TableSnapshot, d ledger.Definition) ledger.Spec {
@@ -137,14 +140,6 @@ func (c compaction) spec(table *ledger.TableSnapshot, d ledger.Definition) ledge
 		spec.Writes.Family = &c.family
 	}
 	return spec
-}
-
-// waited notes that a version needs a compaction, and gives the time that counts towards the wait for it.
-func (p *progress) waited(version int64, now time.Time) time.Duration {
-	if p.dueSince = cmp.Or(p.dueSince, now); p.dueVersion != version {
-		p.dueVersion, p.restsSince = version, now
-	}
-	return max(now.Sub(p.restsSince), now.Sub(p.dueSince)/mostWaits) >> min(p.failedLoads, mostDoublings)
 }
 
 // follow reports whether the table's last compaction is still open.
@@ -156,12 +151,7 @@ func (p *progress) follow(ctx context.Context, from *ledger.Ledger, now time.Tim
 	if err != nil && !errors.Is(err, core.ErrNotFound) || !j.State.Ended() {
 		return true, err
 	}
-	if *p = (progress{failedLoads: p.failedLoads + 1, moves: p.moves}); j.State == ledger.Finished {
-		p.failedLoads = 0
-	}
-	if j.Family() != nil {
-		p.moves = p.moves.after(j.State == ledger.Finished, now)
-	}
+	p.ended(j, now)
 	return false, nil
 }
 
@@ -189,18 +179,27 @@ func outputsOf(ctx context.Context, from *ledger.Ledger, table *ledger.TableSnap
 	return outputs, err
 }
 
-// begin submits a compaction, unless the table has one already that an earlier lead began.
-func (c Compactor) begin(ctx context.Context, spec ledger.Spec) (tabledb.JobID, error) {
-	open, err := c.book.OpenJobs(ctx)
+// begin submits a compaction, unless the table has one already that an earlier lead began, or a statement that it would give way to.
+func (c Compactor) begin(ctx context.Context, spec ledger.Spec, p *progress) error {
+	open, err := c.book.Local().OpenJobs(ctx)
 	if err != nil {
-		return "", err
-	} else if i := slices.IndexFunc(open, func(j ledger.Job) bool { return j.Does(ledger.Compact) && j.TableID() == spec.Writes.Table }); i >= 0 {
-		return open[i].ID, nil
+		return err
+	}
+	for _, j := range open {
+		switch {
+		case j.TableID() != spec.Writes.Table:
+		case j.Does(ledger.Compact):
+			p.job = j.ID
+			return nil
+		case j.Does(ledger.Rewrite) && j.State == ledger.Running && len(spec.Writes.PartitionBy) == 0:
+			p.behind = j.ID
+			return nil
+		}
 	}
 	spec.RequestID, spec.Now, spec.Priority = "compact-"+rand.Text(), c.book.Now(), background
 	j, err := c.book.Submit(ctx, spec, c.site, nil, false)
-	if err == nil {
+	if p.job = j.ID; err == nil {
 		slog.Info("compacting a table", "table", spec.Writes.Key.String(), "segments", len(spec.Writes.Segments), "job", j.ID, "moves", spec.Family() != nil)
 	}
-	return j.ID, err
+	return err
 }
