@@ -251,7 +251,7 @@ func night(n int) (sources []tabledb.Source) {
 }
 
 func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
-	f := setUp(t)
+	f := setUpWithin(t, 10*time.Minute)
 	const nights = 130
 	for n := range nights {
 		f.add("a", plainly, night(n)...)

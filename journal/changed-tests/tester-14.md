@@ -39,7 +39,7 @@ These stay as they are:
 ## Changed by this reader
 
 `TestAFullBatchIsPublishedAsOneLoad…` ran into its fixture's two minutes in four of four runs, on a starved core or frozen. Its 515 loads are each compared with all before them, which takes 6.5 s of CPU time without the race detector.
-That limit only ends a test which hangs, and is 20 minutes for this one. Its assertions are the same.
+That limit only ends a test which hangs, and is 20 minutes for this one. Its assertions are the same. `TestALoadReadsABoundedPartOfALongHistory` met the same limit when frozen, and has ten minutes.
 
 `TestAFileThatTwoSitesConfirmAtOnce…` failed once in 450 runs, with the debt at the other site. The fixture's `AnswerBarriers` flushed a site's log whenever its gate was out of step, and so could publish a test's next load.
 It now flushes only when it is asked to pause, and otherwise just opens the gate. 900 further runs passed. No assertion changed.
