@@ -1050,7 +1050,7 @@ A job that ends just before the removal does still fails the check, in a doctore
 
 ## Shippers, copies, chains and the sites' logs
 
-The client `shippers` and its judge were written by a model that wrote none of the copies, watermarks, deletion vectors or sites' logs. No run has shown a fold under faults, since a fold needs loads that are three minutes old and a closed hour. That model did write the sharing of a link among gateways, which links of these rates never use.
+The client `shippers` and its judge were written by a model that wrote none of the copies, watermarks, deletion vectors or sites' logs. None of these runs had a fold, since that needs loads that are three minutes old and a closed hour. That model did write the sharing of a link among gateways, which links of these rates never use.
 All runs shared their cores, at load averages of 70 to 240. `alone` runs have only that client.
 
 | Seed | Code | Run | Result |
@@ -1087,3 +1087,22 @@ A fold needs a closed hour, or 128 loads that are three minutes old. Shorter lim
 | 83005 | afd5def4 | The same, and `followers` | Passed: 50 faults, of which 15 fell as a fold or a separation began; 37 folds, 983 lots, 172 followers killed and 70 rotations |
 | 83006 | | `--heal` | Stopped after seconds, since the build had failed and the binary was old |
 | 83007 | 02ed7158 | `--heal` | No node started. The lab had begun to write a key that the check adds too |
+| 83008 | Main just after 495f81b8 | `--heal`, beside a run of CI, at a load average of 203 | **Failed:** 144 reports of `work_goes_on`, 9 of `nothing_starves`, 2 of `incomplete`, and one of a delete whose rival's client had given up. All 178 outputs were right. See below |
+| 83009 | Main just before 882c46fe | `folds`, `rejects`, `python`, `dark-loads` | **Failed:** a job waited for `braid forgo`, since a dark site had passed over a repeated lot beside a drop. That is documented, and the client now applies it. No row was wrong in 14 reads, 3 counts of rejected lines and 23 jobs with Python, under 30 faults. It skipped its later steps |
+
+In 83008 a sort outlasted its siege, and 13 calls in a row to drain a site were killed or broke off. A `braid status` took 1.3 s at the median, and jobs went on finishing throughout.
+That fits [the earlier runs on crowded cores](last-recorded-check.md). Overload is not proved to be the only cause.
+
+### The tests that were shaken
+
+The tests that were new or changed since 8f4f34e1 ran under the race detector, while their process was stopped for about 89% of the time. Most ran twice, and those of `ledger`, `keep` and `site` once.
+Those of `node`, `cmd/braid`, `slicer`, `lab` and `load` were not run, nor the deterministic ones. Only a few of `publish` also ran on a starved core.
+
+| Test | Outcome |
+|---|---|
+| `TestAJobThatHasWaitedForATwin…`, `TestAFileThatTwoSitesConfirmAtOnce…` | Two races in `ledgertest`, [both mended](changed-tests/tester-14.md). The second was seen by a developer |
+| `TestAFullBatchIsPublished…`, `TestALoadReadsABoundedPartOfALongHistory` | They met their fixtures' two minutes, and have longer. The first then met the runner's 400 s once, and **once ended with no output, for no known cause** |
+| `TestALoadOfVeryManyFilesCanBeAnnounced` | One call must end within the ledger's 15 s, and the whole test takes 22 s under the race detector. That call now allocates once. **It was not timed again, and may fail on crowded cores** |
+| `TestReadsFromAnotherSitesMemberAreCompressed`, `TestSevenNodesReplaceTwoVoters…` | They failed twice each, with members that found no leader. The stopped process is the nodes' own, which is the likely cause. Nothing was changed |
+| `TestATableOfManyLoadsCanBeDropped`, `TestRandomChangesEqualDuckDBs…`, `TestChangesAndCompactionsSendLittle` | They met the runner's 400 s, so they have no outcome |
+| The drop of G2 | It spent most of its time trying every spelling of a date on each partition. In the ledger's fixture it now takes 2.8 s, and took 14.0 |
