@@ -3,7 +3,7 @@ import json
 from datetime import UTC, datetime, timedelta
 
 from plain import plain
-from sources import attachable_folder
+from sources import attachable_folder, configure
 from trial import verdict
 
 first, second, third = (datetime.now(UTC).date() - timedelta(ago) for ago in (3, 2, 1))
@@ -12,6 +12,8 @@ QUARANTINE = ["--on-error", "quarantine", "--max-rejects", "2"]
 
 with plain("a/1", "b/1") as c:
     shared, wrong = attachable_folder(c), []
+
+    configure(c, dict.fromkeys(c.nodes, "programs: true\n"))
 
     def put(folder, day, name, start, bad=""):
         (path := shared / folder / f"day={day}" / name).parent.mkdir(parents=True, exist_ok=True)
@@ -48,6 +50,9 @@ with plain("a/1", "b/1") as c:
         assert c.run(verb, table, shared / table, *QUARANTINE, site="a")[0]
         c.must(verb, table, shared / table, *QUARANTINE, "--duplicates", "skip", site="a")
         expect("a batch that came twice", f"SELECT count(*) FROM {table} WHERE day = '{third}'", ["100"])
+
+    c.must("submit", "loaded", "--name", "echoed", "--mapper", "cat", "--reducer", "cat", "--wait", site="a")
+    expect("a program's input", "SELECT count(*), max(length(value)) FROM echoed", ["400,12"], "lacks 2 rejected lines")
 
     (shared / "attached" / f"day={third}" / "0.jsonl").unlink()
     expect("its original has gone", f"SELECT count(*) FROM attached WHERE day = '{third}'", ["100"])

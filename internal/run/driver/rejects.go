@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
@@ -54,6 +55,20 @@ func withFewRejectsNotes(warnings []string) []string {
 		notes++
 		return notes > mostRejectsNotes
 	})
+}
+
+// WarningsOfWriters gives those that a reader of a SQL table takes over from the jobs that wrote its rows: their doubts, and the
+// latest notes of rejected lines. A note is no doubt, since that would keep the rows from being compacted for good.
+func WarningsOfWriters(jobs []ledger.Job) []string {
+	warnings := DoubtsOf(jobs...)
+	for _, j := range slices.Backward(jobs) {
+		for _, w := range j.Warnings {
+			if rejectsForm.MatchString(w) && !slices.Contains(warnings, w) {
+				warnings = append(warnings, w)
+			}
+		}
+	}
+	return withFewRejectsNotes(warnings)
 }
 
 // noteRejects is for a cut that has been made.

@@ -63,7 +63,7 @@ func ChooseSegments(ctx context.Context, from *ledger.Ledger, pool *kernel.Pool,
 		if err != nil {
 			return nil, nil, err
 		}
-		chosen[i], warnings = located.AsTable(table.Name, toAvoid(located.Sites(), flaws...)), append(warnings, DoubtsOf(located.Jobs...)...)
+		chosen[i], warnings = located.AsTable(table.Name, toAvoid(located.Sites(), flaws...)), append(warnings, WarningsOfWriters(located.Jobs)...)
 		if spec.Does(ledger.Compact) { // it would pass the table's marks on to rows that outlast them
 			continue
 		}

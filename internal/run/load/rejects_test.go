@@ -65,6 +65,12 @@ func TestRejectedLinesLiveAndGoWithTheirRows(t *testing.T) {
 		t.Errorf("the table shows as %q and %q", got, shown)
 	}
 
+	s.Do("a", "sql", "CREATE TABLE made AS FROM t WHERE bin = 0")
+	s.Do("a", "sql", "INSERT INTO made FROM t WHERE bin > 0")
+	if job := s.Wait(s.Submit("b", "SELECT count(*) FROM made")); len(lacksRejects.FindAllString(strings.Join(job.Warnings, "\n"), -1)) < 2 {
+		t.Errorf("a job on a table that was made from those rows has the warnings %q", job.Warnings)
+	}
+
 	s.Do("a", "drop", "--table", "t", "--load", last.Load)
 	s.wantRejects("bin = 2", loads/3-1, loads/3-1)
 	replaced := s.quarantine(s.write(t.TempDir(), "bin=1/only-bad.jsonl", "{\"kg\": 1, \"na\n", "bin=1/good.csv", "kg\n1\n2\n"), func(spec *load.Spec) { spec.Replace, spec.DropUnmatched = true, true })

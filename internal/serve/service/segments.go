@@ -74,7 +74,7 @@ func (s *source) segments(ctx context.Context, from *ledger.Ledger, filters []ta
 		places = []int{len(s.snapshot.Segments) - 1}
 	}
 	located, err := ledger.SegmentsOf(from).Locate(ctx, s.snapshot, places)
-	s.writers, s.job.Warnings, s.job.Partial, s.job.Output.Sites = located.Jobs, driver.DoubtsOf(located.Jobs...), located.Partial(), located.Sites()
+	s.writers, s.job.Warnings, s.job.Partial, s.job.Output.Sites = located.Jobs, driver.WarningsOfWriters(located.Jobs), located.Partial(), located.Sites()
 	return each(located.Parts, segmentOf), err
 }
 
