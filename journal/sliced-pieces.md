@@ -5,6 +5,31 @@ Its pack then did all of that again to make [the base](slices-twin.md), and the 
 
 **The limit.** Each of the two homes must read the slices once, bring their keys together, and write the Parquet. That is about two unpacks.
 
+## Results
+
+`BenchmarkWarmGroup` takes one group from 23 hourly parts of a copy to its second site. The figures are CPU ns for each of its million rows a side, as the mean of two runs in turns on a very busy machine.
+Runs differ by a tenth, and the same code took a third less an hour earlier. The second copy's bytes stayed within 4% of what they were.
+
+| Job | Code | Map | Combine | Reduce | Pack | Unpack | All |
+|---|---|---|---|---|---|---|---|
+| A staging table | Before | 760 | 690 | 1,160 | 1,830 | 1,830 | 6,270 |
+| | The base from the piece, coded quickly | 760 | 410 | 1,060 | 1,120 | 1,570 | 4,920 |
+| | And the rows passed on and left out, with [the new writer](parquet-writer.md) | 720 | 380 | 440 | **50** | 850 | **2,430** |
+| The sensors' rollup | Before | 430 | 120 | 310 | 580 | 560 | 2,010 |
+| | The base from the piece, coded quickly | 410 | 60 | 240 | 200 | 560 | 1,470 |
+| | And the new writer | 460 | 70 | 210 | 230 | 530 | **1,500** |
+| A join with a hot key, whose run does not qualify | Before | 420 | 300 | 400 | 1,060 | 870 | 3,050 |
+| | After | 350 | 180 | 240 | 870 | 710 | **2,360** |
+| A mean of floats, likewise | Before | 190 | 100 | 120 | 320 | 260 | 980 |
+| | After | 200 | 40 | 90 | 300 | 240 | **870** |
+
+That is 2.9 unpacks for the staging table and 2.8 for the rollup, against a limit of two. The map and the combine are the rest.
+
+One night of `warehouse --form small` on three cores gave all 77 outputs right, and no unpacked part differed. Of its 61 packs against slices, 54 took the piece. Its copies fell behind, so it says nothing of speed.
+
+**Small tasks.** The tight codec's trials cost several times the coding on a block of a few thousand rows. With fewer rows in them, a night's saved combines took 7.95 s for 8.86, and its packs 12.9 s for 14.5, for bytes within 0.5%.
+A reduce of 100 rows went from 7.1 ms to 4.0, by the new writer and a shorter statement. A map of 100 rows still takes 6.9 ms, and a combine 1.
+
 ## Options
 
 | Option | Outcome |
@@ -29,6 +54,8 @@ Combine says whether its run qualifies. If not, or if the twin lacks one of the 
 **Coding.** A run of 4,096 rows or more is coded quickly. The lead reports the size that it would have on a link, and has it combined once more if it must cross one.
 
 **A Reduce that only names columns** runs without SQL (`kernel/passing.go`), as does the sort of a copy. A staging table's part then begins with the very rows of the run, so its pack reads only the part's end.
+
+With the rule for ties, for windows or for zeros taken out, a test fails. My first test of the zeros did not, so there is a second.
 
 ## Wrong guesses
 

@@ -212,8 +212,9 @@ func (k packer) unpack() (Result, error) {
 	if label.LeftOut != nil {
 		rows = inserting(k.passedSlices(), label.LeftOut.From, rows)
 	}
-	checksum, err := k.publish(t, types, rows)
-	return Result{Outputs: []Output{{Path: t.part(), Checksum: checksum}}}, err
+	out := Output{Path: t.part()}
+	out.Checksum, err = k.publish(t, types, out.counting(rows, nil))
+	return Result{Outputs: []Output{out}}, err
 }
 
 // passedSlices gives the rows that a passage has taken from the slices at the other site, in the same order.

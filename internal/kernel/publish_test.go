@@ -128,10 +128,14 @@ func TestAnIntegerOf39DigitsIsPublishedAsText(t *testing.T) {
 		most: "DECIMAL(38,0)", "-" + most: "DECIMAL(38,0)", "-18446744073709551616": "DECIMAL(38,0)",
 		"1" + strings.Repeat("0", 38): "VARCHAR", "-1" + strings.Repeat("0", 38): "VARCHAR", "-170141183460469231731687303715884105728": "VARCHAR",
 	} {
-		stage := r.literal(fmt.Sprintf("SELECT range AS k, if(range = 129999, '%s', '1')::HUGEINT AS n FROM range(130000)", value), piece.KeyTerm{Expr: "k"})
+		rows := 3000
+		if value == "1"+strings.Repeat("0", 38) {
+			rows = 130000 // a row group has been written when it is found
+		}
+		stage := r.literal(fmt.Sprintf("SELECT range AS k, if(range = %d - 1, '%s', '1')::HUGEINT AS n FROM range(%[1]d)", rows, value), piece.KeyTerm{Expr: "k"})
 		part := r.through(stage, true)
-		equal(t, r.rows("SELECT count(*), last(n), last(typeof(n)) FROM '%s'", paths(part)[0]), [][]string{{"130000", value, want}})
-		equal(t, part.Outputs[0].Rows, int64(130000))
+		equal(t, r.rows("SELECT count(*), last(n), last(typeof(n)) FROM '%s'", paths(part)[0]), [][]string{{fmt.Sprint(rows), value, want}})
+		equal(t, part.Outputs[0].Rows, int64(rows))
 		r.repack(stage, paths(part)[0])
 	}
 }

@@ -28,14 +28,8 @@ func (r reducer) reduce() (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	out, counts := Output{Path: t.part(), IsBase: beginsWithSlices}, counted(t.Stage.Columns, types)
-	summed := func(add func(*lane.Block) error) error {
-		out.Rows, out.Sum = 0, 0
-		return rows(func(b *lane.Block) error {
-			out.Rows, out.Sum = out.Rows+int64(b.Rows), out.Sum+piece.Fingerprint(b.Sum(counts))
-			return add(b)
-		})
-	}
+	out := Output{Path: t.part(), IsBase: beginsWithSlices}
+	summed := out.counting(rows, counted(t.Stage.Columns, types))
 	var summary string
 	if t.Publish {
 		out.Checksum, err = r.publish(t, types, summed)
@@ -44,6 +38,19 @@ func (r reducer) reduce() (Result, error) {
 		out.Checksum, summary, err = r.keepForLaterStages(types, summed)
 	}
 	return Result{Outputs: []Output{out}, Summary: summary}, err
+}
+
+// counting passes rows on, and sets the output's Rows. It also sets its Sum, if it is told which lanes count.
+func (out *Output) counting(rows rowGiver, counts []bool) rowGiver {
+	return func(add func(*lane.Block) error) error {
+		out.Rows, out.Sum = 0, 0
+		return rows(func(b *lane.Block) error {
+			if out.Rows += int64(b.Rows); counts != nil {
+				out.Sum += piece.Fingerprint(b.Sum(counts))
+			}
+			return add(b)
+		})
+	}
 }
 
 func (r reducer) reducedRows(types []*duck.Type) (_ rowGiver, beginsWithSlices bool, _ error) {

@@ -154,8 +154,8 @@ func TestAPieceStandsForItsSlicesInAPack(t *testing.T) {
 func TestTiesAndZerosGiveTheSameBaseAtBothHomes(t *testing.T) {
 	tier.Slow(t)
 	const zeros = "['0.0', '-0.0', 'nan', '-nan', NULL][pick(i, %d, 5) + 1]::DOUBLE"
-	table := "nullif(pick(i, 1, 40), 7) AS k, " + fmt.Sprintf(zeros, 2) + " AS x, " + fmt.Sprintf(zeros, 3) + " AS y, pick(i, 4, 2) AS a, nullif(pick(i, 5, 3), 0) AS b, " +
-		"pick(i, 6, 2) AS c, 'a long common start ' || pick(i, 7, 50) AS text, [pick(i, 8, 3), NULL] AS list, pick(i, 9, 9000) AS fine"
+	table := "nullif(pick(i, 1, 8), 7) AS k, " + fmt.Sprintf(zeros, 2) + " AS x, " + fmt.Sprintf(zeros, 3) + " AS y, pick(i, 4, 2) AS a, nullif(pick(i, 5, 3), 0) AS b, " +
+		"pick(i, 6, 2) AS c, 'a long common start ' || pick(i, 7, 50) AS text, [pick(i, 8, 3), NULL] AS list, pick(i, 9, 900) AS fine"
 	for _, j := range []slicedJob{
 		{name: "rows", reduce: "FROM side0", sides: []shape{{table: table, mapSQL: "*", key: "k"}}},
 		{name: "window", reduce: "SELECT *, count(*) OVER (PARTITION BY k) FROM side0", sides: []shape{{table: table, mapSQL: "*", key: "k"}}},
@@ -164,7 +164,7 @@ func TestTiesAndZerosGiveTheSameBaseAtBothHomes(t *testing.T) {
 	} {
 		t.Run(j.name, func(t *testing.T) {
 			home, twin := newBench(t), newRig(t, Config{Memory: 128 << 20})
-			w := j.warm(home, 150000, 4)
+			w := j.warm(home, 50000, 4)
 			own := w.combine(home, w.mapCopies(home, 1), true)
 			part := home.run(Task{Op: Reduce, Stage: w.stage, Inputs: append(paths(own), w.otherPieces(home)...), Publish: true})
 			slices.Reverse(w.copies[0])
@@ -176,6 +176,28 @@ func TestTiesAndZerosGiveTheSameBaseAtBothHomes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABaseHasOneZeroAndOneNaN(t *testing.T) {
+	r := newRig(t, Config{})
+	j := slicedJob{reduce: "FROM side0", sides: []shape{{table: "i AS k, 0::DOUBLE AS x", mapSQL: "k, min(x) AS x", combine: "k, min(x)", key: "k"}}}
+	stage := j.stage(r)
+	var bases [][]int64
+	for _, values := range []string{"['0.0', 'nan', '1']", "['-0.0', '-nan', '1']"} {
+		stage.Sides[0].Map = "SELECT range AS k, " + values + "[range + 1]::DOUBLE AS x FROM range(3)"
+		pieces := paths(r.run(Task{Op: Map, Stage: stage}))
+		e, err := (&worker{dir: r.folder(), memory: 128 << 20}).openEngine()
+		check(t, err)
+		m, err := e.newBaseMaker(&Task{Stage: stage, Dir: r.folder(), Inputs: append([]string{""}, pieces...)}, true)
+		check(t, err)
+		base, err := m.base(0)
+		check(t, err)
+		bases = append(bases, slices.Clone(base[1].Lanes[1].Ints))
+		m.close()
+		e.db.Close()
+	}
+	equal(t, len(bases[0]), 3)
+	equal(t, bases[1], bases[0])
 }
 
 // A copy's parts are cut at keys of one term. The rows of such a key belong to the group before, if the stage's key has more.
