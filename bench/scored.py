@@ -3,7 +3,8 @@
 
     uv run --with scikit-learn,pyarrow bench/scored.py DIR --rows 10000000
 
-It needs root, and braid and uv on the PATH. The lab has three sites of one node. Bytes are those that the job reports on its links.
+It needs root, braid and uv on the PATH, and 7 GB of disk, or 3 without the function lookup and its model of 500 MB.
+The lab has three sites of one node. Bytes are those that the job reports on its links.
 CPU is that of every process of the lab, less the same time's idling. The one process is timed from its start, over the same batches.
 """
 
@@ -54,7 +55,7 @@ if len(sys.argv) > 2:
 """
 
 
-def make(folder: Path, rows: int, seed: int) -> None:
+def make(folder: Path, rows: int, seed: int, large: bool) -> None:
     """Writes the models, each site's parcels, and all of those as Arrow batches. The sites' shares are uneven."""
     random = np.random.default_rng(seed)
 
@@ -65,7 +66,8 @@ def make(folder: Path, rows: int, seed: int) -> None:
     was_fraud = random.random(len(past)) < 1 / (1 + np.exp(4 - past[:, 0] * (1 + past[:, 1] % 4) / 5000))
     joblib.dump(HistGradientBoostingClassifier(max_iter=50).fit(past, was_fraud), folder / "trees.joblib")
     joblib.dump(LogisticRegression().fit(past, was_fraud), folder / "logistic.joblib")
-    joblib.dump(random.random(500_000_000 // 8), folder / "lookup.joblib")
+    if large:
+        joblib.dump(random.random(500_000_000 // 8), folder / "lookup.joblib")
     night = [parcels(int(rows * share)) for share in (0.6, 0.3, 0.1)]
     with pa.ipc.new_file(folder / "batches.arrow", night[0].schema) as batches:
         for site, table in zip(SITES, night, strict=True):
@@ -141,7 +143,7 @@ def main() -> None:
     args = parser.parse_args()
     folder = args.folder.resolve()
     folder.mkdir(parents=True, exist_ok=True)
-    make(folder, args.rows, args.seed)
+    make(folder, args.rows, args.seed, "lookup" in args.functions)
     os.environ["UV_OFFLINE"] = "1"  # a lab reaches no index, and uv has cached the packages for this script
     with lab(folder) as home:
         for site in SITES:
