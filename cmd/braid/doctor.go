@@ -21,8 +21,9 @@ func doctorVerb() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check reachability, quorum, copies, disks and clocks, and say what to do",
 		Long: `Check reachability, versions, copies, disks, machines, clocks, certificates and
-jobs at every site, and the ledger's quorum and size. Say what to do about each
-thing that is wrong. It changes nothing, and works while the ledger has no quorum.
+jobs at every site, and the ledger's quorum and size. Name the members of each
+site's log, and count its unpublished loads. Say what to do about each thing that
+is wrong. It changes nothing, and works while the ledger has no quorum.
 
 The exit code is 0 if all is well, 1 after any warning or failure, and 5 if no
 node answered. A job that is held or has failed is a warning, so a script that

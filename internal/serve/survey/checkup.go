@@ -129,6 +129,8 @@ type Checkup struct {
 	// Log has the members of the site's log. LogGrows says that one more node is about to get a vote.
 	Log      []voter.Standing
 	LogGrows bool
+	// Unpublished tells of the loads that only the log has.
+	Unpublished Unpublished
 }
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, lead piece.Node, maxAge time.Duration) Checkup {
@@ -173,7 +175,7 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	log := make(chan []voter.Standing)
 	go func() {
 		members, growing := s.LogHealth(ctx)
-		c.LogGrows = growing
+		c.LogGrows, c.Unpublished = growing, s.countUnpublished(ctx)
 		log <- members
 	}()
 	var nodes []piece.Node

@@ -45,7 +45,8 @@ func (p Picture) Findings() (all []Finding) {
 		name string
 		run  func(tell) (fine string)
 	}{
-		{"reach", p.checkReach}, {"quorum", p.checkQuorum}, {"ledger", p.checkLedger}, {"copies", p.checkCopies}, {"disks", p.checkDisks},
+		{"reach", p.checkReach}, {"quorum", p.checkQuorum}, {"ledger", p.checkLedger}, {"loads", p.checkLoads},
+		{"copies", p.checkCopies}, {"disks", p.checkDisks},
 		{"machines", p.checkMachines}, {"clocks", p.checkClocks}, {"certificates", p.checkCertificates}, {"jobs", p.checkJobs},
 	} {
 		before := len(all)

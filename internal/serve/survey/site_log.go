@@ -1,11 +1,68 @@
 package survey
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
+	"time"
 
+	"braid/internal/ledger/sitelog"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/ledger/voter"
 )
+
+// longUnpublished is several times what a busy site's loads wait for their batch.
+const longUnpublished = 5 * sitelog.PublishedWithin
+
+// Unpublished sums up the loads that a site has confirmed and the ledger lacks.
+type Unpublished struct {
+	// Known is false if the log did not answer.
+	Known bool
+	Loads int
+	// Age and Table are of the oldest.
+	Age   time.Duration
+	Table string
+}
+
+func (s *Surveyor) countUnpublished(ctx context.Context) (u Unpublished) {
+	log := s.Ledger.Log
+	changed, _, err := log.Changes(ctx)
+	if err != nil {
+		return u
+	}
+	all, err := tabledb.InParallel(ctx, slices.Collect(maps.Keys(changed)), log.Publishing.Read)
+	for _, standing := range all {
+		if loads := standing.Unpublished(); len(loads) > 0 {
+			if age := s.Ledger.Latest().Sub(loads[0].Committed); u.Loads == 0 || age > u.Age {
+				u.Age, u.Table = age, standing.Tail.Name
+			}
+			u.Loads += len(loads)
+		}
+	}
+	u.Known = err == nil
+	return u
+}
+
+// checkLoads names the members of each site's log, and counts the loads that only they have.
+func (p Picture) checkLoads(tell tell) string {
+	var sites []string
+	for _, s := range p.lit() {
+		u, members := s.Checkup.Unpublished, []string(nil)
+		for _, m := range s.Checkup.Log {
+			members = append(members, string(m.Node))
+		}
+		if u.Age > longUnpublished {
+			tell(Warning, "jobs still read them, but backups lack them; see the log of that site's lead", "site %s has %s to publish; the oldest, of table %s, has waited for %v",
+				s.Name, some(u.Loads, "load", "loads"), u.Table, u.Age.Round(time.Second))
+		} else if u.Known {
+			sites = append(sites, fmt.Sprintf("%s has %d, in its log on %s", s.Name, u.Loads, strings.Join(members, " ")))
+		}
+	}
+	return "loads that wait to be published: " + cmp.Or(strings.Join(sites, "; "), "not known")
+}
 
 // logAils reports whether a site's log lacks a member, or has one that does not serve.
 func (c Checkup) logAils() bool {
