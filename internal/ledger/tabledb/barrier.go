@@ -221,6 +221,27 @@ func (bs Barriers) End(ctx context.Context, site piece.Site) error {
 	return bs.pauseAll(ctx, site, func(t *Txn, h History) { h.Grants.Of(site).End(t.Txn, h.Id) })
 }
 
+// IsOutOfUse reports whether a site has a grant, although it has no rows of the table and the table's declaration leaves it out.
+// Every job must hear a site with a grant, so all would wait whenever that site is dark.
+//
+// Any other site keeps its grant however long it is idle. Jobs need it in any case, and without the grant it could not load while it is dark.
+func (h History) IsOutOfUse(site piece.Site) bool {
+	return h.Grants.Of(site).State != GrantEnded && len(h.Sites) > 0 && !slices.Contains(h.Sites, site) &&
+		!slices.ContainsFunc(typicalLoads(h.Latest()), func(l Load) bool { return l.Site == site })
+}
+
+// GiveBack ends a site's grant for a table if that IsOutOfUse, even once the site has published all that it has confirmed.
+func (bs Barriers) GiveBack(ctx context.Context, table string, site piece.Site) error {
+	return bs.Ledger.update(ctx, func(t *Txn) error {
+		h, err := t.History(TableID(table))
+		if err != nil || !h.IsOutOfUse(site) {
+			return err
+		}
+		h.Grants.Of(site).End(t.Txn, h.Id)
+		return h.NeedPause(site)
+	})
+}
+
 // Pause publishes all of a site's loads. Each later one is judged against a ledger that has every write from before the call.
 func (bs Barriers) Pause(ctx context.Context, site piece.Site) error {
 	return bs.pauseAll(ctx, site, func(*Txn, History) {})

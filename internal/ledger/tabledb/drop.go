@@ -251,7 +251,11 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 		h.Head = h.narrowed(func(load Load, p Partition) bool { return load.entered() <= upTo && s.takes(load, p) }, undo)
 	}
 	current := h.Version == upTo
-	h = t.Lose(h, s, lost, func(seal Seal) bool { return s.names(seal) && (current || len(t.Writes) > 0) })
+	noted := lost
+	if s == (Selection{}) && h.Latest().exists() { // what Lose notes of each site ends with the table, and takes parsing every partition's name
+		noted = nil
+	}
+	h = t.Lose(h, s, noted, func(seal Seal) bool { return s.names(seal) && (current || len(t.Writes) > 0) })
 	h.Head = h.WithDroppedRows(slices.Concat(slices.Collect(maps.Values(lost))...))
 	if load, found := h.answering(s.Load); found && len(t.Writes) > 0 {
 		h.Head = h.owingMembers(load, lost)

@@ -39,6 +39,9 @@ func (t *Txn) Lose(h History, s Selection, lost Losses, named func(Seal) bool) H
 	broken := h.coversAny(bySite)
 	h.FailedLoads = now.unsettled() // while the seals that have settled some are there
 	h.seals = unseal(t, h, func(seal Seal) bool { return named(seal) || broken(seal) })
+	if len(lost) == 0 {
+		return h
+	}
 	everywhere, by := s.Site == "" && s.Load == "", now.DateColumns()
 	var whole []string
 	isPart := func(partition string) bool { return !takesWholeDate(s.Partition, partition, by) }

@@ -55,6 +55,7 @@ func (f *Folder) Run(ctx context.Context) {
 			continue
 		}
 		for _, h := range tables {
+			f.giveBack(ctx, h, site)
 			for _, loads := range Due(h, site, f.ledger.Latest()) {
 				if _, rests := failed[loads[0].ID]; rests {
 					continue
@@ -68,6 +69,18 @@ func (f *Folder) Run(ctx context.Context) {
 				}
 			}
 		}
+	}
+}
+
+// giveBack ends a grant that the site has no use for. It is here because this loop goes through the site's grants anyway.
+func (f *Folder) giveBack(ctx context.Context, h tabledb.History, site piece.Site) {
+	if !h.IsOutOfUse(site) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookEvery)
+	defer cancel()
+	if err := (tabledb.Barriers{Ledger: &f.ledger.TableDB}).GiveBack(ctx, h.Name, site); err != nil {
+		slog.Debug("give a grant back; will try again", "table", h.Name, "err", err)
 	}
 }
 
