@@ -79,6 +79,6 @@ A node that takes loads remembers 50 bytes for each merged file, which adds 50 M
 
 - Loads from before disk format 13 are not folded, and neither is any load that the ledger confirmed itself.
 - Folds are not folded again, so a table gains a record an hour for each site and each kind of load, or one for 16,384 files.
-- A site keeps its grant until it is drained or the table is dropped. The design gave it back after an idle week.
+- The design gave a grant back after an idle week. [Only a site that is left out does so](ingest-at-its-limits.md#grants).
 - A table with a column named `file_row_number` is not folded.
 - All merging runs on the site's lead.

@@ -129,20 +129,22 @@ def peak(shippers: int, sites: int, nodes: int, seconds: int) -> None:
         say("all rows are right", s=ingest.check())
 
 
-def dark(shippers: int, seconds: int) -> None:
-    """Site c is cut off while its shippers go on, each with a file every 20 s. A job is submitted just before it returns."""
+def dark(shippers: int, seconds: int, every: int) -> None:
+    """Site c is cut off while its shippers go on, each with a file every so many seconds. A job is submitted just before it returns."""
     with far_apart(alike(2, 1) | {"c": "nodes: 3, memory_mb: 512"}) as lab, ThreadPoolExecutor() as pool:
         ingest = Ingest(lab)
         ingest.ship(lab.sites, "-files", 1)
         lab.lab("event", f"cut: c, for: {seconds}s")
-        back = now() + seconds
-        flags = "-shippers", shippers, "-every", "20s", "-for", f"{seconds - 5}s", "-patience", "3s", "-grace", "15m"
+        back, before = now() + seconds, lab.usage()
+        flags = "-shippers", shippers, "-every", f"{every}s", "-for", f"{seconds - 5}s", "-patience", "3s", "-grace", "15m"
         shipping = pool.submit(lambda: (ingest.ship(["c"], *flags), now() - back))
         time.sleep(seconds - 3)
+        in_the_dark = lab.since(before, shippers * seconds / every)
         _, files = ingest.count()
         job_s = now() - back
         shipped, loaded_s = shipping.result()
         say("since the return", all_loaded_s=loaded_s, job_ended_s=job_s, failed=sum(shipped.errors.values()))
+        say("a load", **shipped.figures(), **in_the_dark)
         say("files", in_the_job=files, in_all=ingest.confirmed.files)
         say("all rows are right", s=ingest.check())
 
@@ -256,7 +258,7 @@ def main() -> None:
     for case, defaults in (
         (live, {"shippers": 1000, "sites": 3, "nodes": 1, "seconds": 120, "rtt": 200}),
         (peak, {"shippers": 224, "sites": 7, "nodes": 1, "seconds": 40}),
-        (dark, {"shippers": 400, "seconds": 1800}),
+        (dark, {"shippers": 400, "seconds": 1800, "every": 20}),
         (grow, {"totals": [200, 1000, 3000]}),
         (folded, {"loads": 135}),
         (attached, {"totals": [1000, 10000]}),

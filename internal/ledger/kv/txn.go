@@ -49,6 +49,10 @@ func (t Txn) Local() *Txn {
 	return &t
 }
 
+// MoveOn has the next read fix a new revision: the latest of the voter that has answered so far, which is no earlier than the old.
+// It is for a transaction that has yet to use what it has read.
+func (t *Txn) MoveOn() { t.Revision, t.fresh = 0, false }
+
 // Fetch runs reads, all in one request.
 func (t *Txn) Fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	if len(gets) > 0 && !gets[0].IsSerializable() {

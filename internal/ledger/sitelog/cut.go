@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -31,6 +32,8 @@ type Cut struct {
 	End   piece.Position `cbor:"4,keyasint,omitempty"`
 	// Loads counts those, since a restore or a new epoch may take some out of the log.
 	Loads int `cbor:"8,keyasint,omitempty"`
+	// Batches are read in the place of their members, so a site that returns with an hour of small loads has few splits to scan.
+	Batches []piece.Owner `cbor:"10,keyasint,omitempty"`
 	// Awaited were open when the job first asked. It waits for no later ones, so loads that never stop cannot hold it.
 	Awaited []AwaitedLoad `cbor:"5,keyasint,omitempty"`
 	// Owed says that it has waited for a debt, and Doubled that one of those stood for rows which the table may have had twice.
@@ -41,6 +44,8 @@ type Cut struct {
 
 	// Written is zero unless the log has it.
 	Written piece.Position `cbor:"-"`
+	// batches are those of the Batches that the log had when the cut was read.
+	batches []tabledb.Batched
 }
 
 // An AwaitedLoad is an open load, or a command's announcement.
@@ -74,9 +79,30 @@ func (c Cuts) Read(ctx context.Context, key CutKey) (cut Cut, tail tabledb.Tail,
 			return err
 		}
 		cut.Written = piece.Position(stored[0].ModRevision)
-		return kv.Decode(stored[0].Value, &cut)
+		if err := kv.Decode(stored[0].Value, &cut); err != nil || len(cut.Batches) == 0 {
+			return err
+		}
+		all, err := tabledb.BatchesIn(t.Txn.Txn, key.TableID)
+		cut.batches = tabledb.Except(all, func(b tabledb.Batched) bool { return !b.MayBeRead() || !slices.Contains(cut.Batches, b.ID) })
+		return err
 	})
 	return cut, tail, err
+}
+
+// Make writes a cut whose ends have been set, with the batches that the site has made of its loads so far.
+func (c Cuts) Make(ctx context.Context, key CutKey, cut Cut) error {
+	if cut.Loads > 1 {
+		all, err := c.log.Batches().List(ctx, key.TableID)
+		if err != nil {
+			return err
+		}
+		for _, b := range all {
+			if b.MayBeRead() && cut.After < b.Members[0] && b.Members[len(b.Members)-1] <= cut.End {
+				cut.Batches = append(cut.Batches, b.ID)
+			}
+		}
+	}
+	return c.Write(ctx, key, cut)
 }
 
 // Write records a cut that Read gave and the caller has changed. It gives ErrChanged if somebody else may have written it since.
@@ -97,7 +123,7 @@ var (
 	ErrNoCut   = errors.New("its log has yet to be asked for the job's cut, or has lost that")
 )
 
-// Loads waits until a cut has been made, and gives its loads.
+// Loads waits until a cut has been made, and gives its loads and batches.
 func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 	for {
 		cut, tail, err := c.Read(ctx, key)
@@ -106,7 +132,8 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 		} else if cut.HasLeft(tail) {
 			return nil, errors.New("its log no longer has the job's newest loads")
 		} else if cut.Made {
-			return cut.LoadsIn(tail), nil
+			loads, _ := tabledb.WithBatches(cut.LoadsIn(tail), cut.batches, math.MaxInt)
+			return loads, nil
 		}
 		if !c.log.Log.Store.Watch(ctx, key.String(), int64(tail.Position), func(*clientv3.Event) bool { return true }) {
 			ctxtime.Sleep(ctx, kv.RetryPause)
@@ -119,8 +146,10 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 	}
 }
 
-// HasLeft reports whether the log no longer has all the loads of a cut that has been made.
-func (c Cut) HasLeft(tail tabledb.Tail) bool { return len(c.LoadsIn(tail)) != c.Loads }
+// HasLeft reports whether the log no longer has all the loads and batches of a cut that has been made.
+func (c Cut) HasLeft(tail tabledb.Tail) bool {
+	return len(c.LoadsIn(tail)) != c.Loads || len(c.batches) != len(c.Batches)
+}
 
 // LoadsIn gives those of the cut's loads that a tail has.
 func (c Cut) LoadsIn(tail tabledb.Tail) []tabledb.Load {

@@ -148,9 +148,10 @@ func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared
 	return twins, ctx.Err()
 }
 
-// filesWithRows passes over a list that is lost, which must not hold up the other loads.
+// filesWithRows passes over a list that is lost, which must not hold up the other loads. It checks no signature, since
+// the load is of this site's own log, and a dark site's tail has tens of thousands.
 func (in *Intake) filesWithRows(ctx context.Context, load Load) []Source {
-	sources, _ := in.Ledger.Sources(ctx, load)
+	sources, _ := in.Ledger.readSources(ctx, load)
 	return Except(sources, func(s Source) bool { return s.Fingerprint.Empty || s.Fingerprint.Content == piece.ID{} })
 }
 

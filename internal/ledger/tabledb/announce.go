@@ -200,6 +200,7 @@ func (e *errand) interruptLoadsOf(ctx context.Context, run piece.Owner) error {
 func (r *openRun) announce(n Notice, debt Debt) {
 	load := Load{ID: r.id, Site: n.Loader.Site(), Loader: n.Loader, Began: time.Now().UTC(), Run: n.Run, Announces: true, Listed: true}
 	load.Files = piece.Name(load.ID) // no other load brings those
+	load.OwedMarks = debt.marks()
 	for _, name := range Brief(debt.partitions()) {
 		load.Partitions = AddPartition(load.Partitions, Partition{Name: name})
 	}

@@ -2,7 +2,7 @@ package tabledb
 
 // This file keeps a site's batches in its log, from before their first file is stored until they have been published or passed over.
 //
-// A batch is only another way to publish its members. Cuts read the members, so nothing is lost if a batch is never used.
+// A batch is only another way to publish or to read its members, so nothing is lost if it is never used.
 
 import (
 	"context"
@@ -28,20 +28,27 @@ type Batched struct {
 	Load *Load `cbor:"3,keyasint,omitempty"`
 }
 
+// MayBeRead reports whether a job can read it in the place of its members. One of disk format 13 is signed only as it is published.
+func (b Batched) MayBeRead() bool { return b.Load != nil && len(b.Load.Signature.Certificate) > 0 }
+
 // Batches is a node's handle on them.
 type Batches struct{ *Intake }
 
 // List goes by the log's leader.
 func (bs Batches) List(ctx context.Context, table string) ([]Batched, error) {
-	return view(ctx, bs.Log, func(t *Txn) ([]Batched, error) { return batchesIn(t.Txn, table) })
+	return view(ctx, bs.Log, func(t *Txn) ([]Batched, error) { return BatchesIn(t.Txn, table) })
 }
 
-func batchesIn(t *kv.Txn, table string) (all []Batched, _ error) {
+// BatchesIn is List within a transaction on the log.
+func BatchesIn(t *kv.Txn, table string) (all []Batched, _ error) {
 	kvs, err := t.List(BatchPrefix + table + "/")
 	for _, stored := range kvs {
 		var b Batched
 		if err := kv.Decode(stored.Value, &b); err != nil {
 			return nil, err
+		}
+		if b.Load != nil {
+			b.Load.key = loadKey(table, b.ID)
 		}
 		all = append(all, b)
 	}
@@ -64,7 +71,8 @@ func (bs Batches) Make(ctx context.Context, splice Splicer, h History, loads []L
 	if err != nil {
 		return err
 	}
-	b.Load, made.Listing = &made.Load, made.draft.listing()
+	b.Load, made.Listing, made.key = &made.Load, made.draft.listing(), loadKey(h.Id, b.ID)
+	made.Signature = bs.Ledger.Self.Sign(made.statement())
 	return bs.put(ctx, h.Id, b)
 }
 
@@ -83,7 +91,7 @@ func (bs Batches) put(ctx context.Context, table string, b Batched) error {
 // TrimBatches ends the batches that can no longer be published, whether or not they have been. The change must raise the gate's
 // Floor to where the ledger has that position.
 func TrimBatches(t *kv.Txn, table string, published piece.Position) (ended []piece.Owner, _ error) {
-	all, err := batchesIn(t, table)
+	all, err := BatchesIn(t, table)
 	for _, b := range all {
 		if b.Members[0] <= published {
 			t.Delete(batchKey(table, b.ID))

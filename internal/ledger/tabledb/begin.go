@@ -198,7 +198,7 @@ func (t Table) changedOptions(site piece.Site, intent Intent) []string {
 // begin records an open load with its sources, so that its commit need not bring them again, and with what it owes if it fails.
 func (e *errand) begin(ctx context.Context, load Load, sources []Source, debt Debt) (piece.Hash, error) {
 	draft := DraftSources(load.ID, sources)
-	load.Sources, load.Listing = draft.SourceList, draft.listing()
+	load.Sources, load.Listing, load.OwedMarks = draft.SourceList, draft.listing(), debt.marks()
 	err := e.change(ctx, func(t *LogTxn) error {
 		if _, found := t.log.Load(load.ID); found {
 			return nil

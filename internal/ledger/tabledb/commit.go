@@ -55,7 +55,7 @@ func (e *errand) commit(ctx context.Context, begun Loading, listed Listed) (Load
 		return Load{}, err
 	}
 	if open.onlyAdds() {
-		if load, err := e.confirm(ctx, s, rivalsOf(ctx, e.Ledger, h, open, s.sources)); !errors.Is(err, errNotPlain) {
+		if load, err := e.confirm(ctx, s, e.rivalsOf(ctx, h, open, s.offerTo(h))); !errors.Is(err, errNotPlain) {
 			return load, err
 		}
 	}
@@ -169,7 +169,7 @@ func (t *LogTxn) plain(h History, s Staged) (Load, error) {
 	case !gate.Granted:
 		return load, errNotPlain
 	}
-	if err := cmp.Or(h.accepts(load), e.refuseIfRemoved(), s.checkStillNew(t.Ctx, e.Ledger, h, e.published.revised)); err != nil {
+	if err := cmp.Or(h.accepts(load), e.refuseIfRemoved(), s.checkStillNew(t.Ctx, e.Ledger, h, e.published.revised, e.unlike(t.Ctx, s.offerTo(h)))); err != nil {
 		return load, err
 	}
 	next, err := h.agreed(s.schema(load), load)
@@ -220,7 +220,7 @@ func (s Staged) CommitIn(t *Txn) (load Load, err error) {
 	}
 	if len(p.Heals) > 0 {
 		load, err = t.swapHealed(h, load, p.Heals)
-	} else if err = s.checkStillNew(t.Ctx, t.Ledger, h, revised[0].GetModRevision()); err == nil && len(p.Replace) > 0 {
+	} else if err = s.checkStillNew(t.Ctx, t.Ledger, h, revised[0].GetModRevision(), func(Load) bool { return false }); err == nil && len(p.Replace) > 0 {
 		err = t.swapReplaced(h, load, p.Replace)
 	}
 	if err != nil {
@@ -257,15 +257,14 @@ func (t *LogTxn) EndCommitted(id piece.Owner, endsRun bool) error {
 }
 
 // checkStillNew compares a load's files with those that the table has gained since it began, be they loaded or attached.
-func (s Staged) checkStillNew(ctx context.Context, l *Ledger, h History, revised int64) error {
+// It passes over the loads that a test shows to be unlike it.
+func (s Staged) checkStillNew(ctx context.Context, l *Ledger, h History, revised int64, isUnlike func(Load) bool) error {
 	since, site, p := h.Latest(), s.Load.Site, s.Load.Pending
 	if at, _ := since.Attachment(site); at.Since > p.Checked { // only the loader has the paths to compare with its location
 		return fmt.Errorf("%s was attached while this load ran: table %s %w", at.Location, h.Name, core.ErrChanged)
 	}
-	if since.Loads = p.checked().gainedIn(since, site); len(since.Loads) > 0 {
-		offer := Offer{Sources: s.sources, Intent: p.Intent, types: h.types(), dark: s.Load.Unchecked}
-		offer.sieve = sieveOf(offer)
-		c, err := l.compareWith(ctx, since.Loads, site, offer)
+	if since.Loads = slices.DeleteFunc(p.checked().gainedIn(since, site), isUnlike); len(since.Loads) > 0 {
+		c, err := l.compareWith(ctx, since.Loads, site, s.offerTo(h))
 		if err != nil {
 			return unansweredUnlessForged(err)
 		}
@@ -279,6 +278,12 @@ func (s Staged) checkStillNew(ctx context.Context, l *Ledger, h History, revised
 		}
 	}
 	return cmp.Or(h.Latest().checkMeanwhile(s.Load, p, revised), h.checkNotNarrowed(p.Checked, s.listed.columns))
+}
+
+func (s Staged) offerTo(h History) Offer {
+	offer := Offer{Sources: s.sources, Intent: s.open.Pending.Intent, types: h.types(), dark: s.Load.Unchecked}
+	offer.sieve = sieveOf(offer)
+	return offer
 }
 
 // sourcesToRecord adds what a load must remember of the files that it heals or replaces.

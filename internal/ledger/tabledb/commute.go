@@ -43,21 +43,43 @@ func (l Load) onlyAdds() bool {
 	return l.Pending != nil && len(l.Pending.Heals)+len(l.Pending.Replace) == 0
 }
 
-// rivalsOf lists the rivals of an open load with these sources. One whose list cannot be read is a rival, which costs a retry at most.
-func rivalsOf(ctx context.Context, l *Ledger, h History, load Load, sources []Source) (rivals []piece.Owner) {
+// unlike gives the test of whether a load in the site's log surely has no file that resembles an offered one. A node reads each
+// one's list once for that. Hundreds may be open or have just been committed, and each commit must be compared with them all.
+func (e *errand) unlike(ctx context.Context, offer Offer) func(Load) bool {
+	known := &e.Log.MirrorOf(e.id).contents
+	return func(load Load) bool {
+		if isInLog := load.Since == 0 || load.Since > unpublished; !isInLog || offer.sieve == nil {
+			return false
+		}
+		marks, found := known.marksOf(load.ID, true)
+		if !found {
+			sources, err := e.Ledger.readSources(ctx, load)
+			if err != nil {
+				return false
+			}
+			marks = known.noteMarks(load.ID, sources, true)
+		}
+		return !offer.sieve.meets(marks)
+	}
+}
+
+// rivalsOf lists the rivals of an open load that only adds the files of an offer. One whose list cannot be read is a rival, which costs a retry at most.
+func (e *errand) rivalsOf(ctx context.Context, h History, load Load, offer Offer) (rivals []piece.Owner) {
 	ctx, cancel := context.WithTimeout(ctx, rivalsWithin)
 	defer cancel()
 	var compared []piece.Owner
 	var files []*loadedFile
-	for _, other := range h.open {
-		if !load.onlyAdds() || !other.onlyAdds() || other.created >= load.created {
+	isUnlike := e.unlike(ctx, offer)
+	for i := range h.open {
+		if open := &h.open[i]; open.Pending == nil || open.created >= load.created || !open.onlyAdds() || isUnlike(*open) {
 			continue
 		}
+		other := h.open[i]
 		if len(files)+other.Sum().Files > searchedFiles {
 			rivals = append(rivals, other.ID)
 			continue
 		}
-		theirs, err := l.readSources(ctx, other)
+		theirs, err := e.Ledger.readSources(ctx, other)
 		if err != nil {
 			rivals = append(rivals, other.ID)
 			continue
@@ -70,10 +92,9 @@ func rivalsOf(ctx context.Context, l *Ledger, h History, load Load, sources []So
 	if len(files) == 0 {
 		return rivals
 	}
-	offer := Offer{Sources: sources, Intent: load.Pending.Intent, types: h.types()}
 	offer.respell(files)
 	c := compare(offer, load.Site, files)
-	if fresh, _, _ := c.fresh(); len(fresh) != len(sources) || len(c.beginnings(sources)) > 0 {
+	if fresh, _, _ := c.fresh(); len(fresh) != len(offer.Sources) || len(c.beginnings(offer.Sources)) > 0 {
 		return append(rivals, compared...)
 	}
 	return rivals

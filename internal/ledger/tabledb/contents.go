@@ -37,7 +37,7 @@ type knownContents struct{ sync.Map }
 type contentsKey struct {
 	load piece.Owner
 	// Without either, it is for their files' contentHashes. Marks are those of merged_index.go.
-	rows, marks bool
+	rows, marks, beside bool
 }
 
 // keepOnly forgets the loads that no longer have a record.

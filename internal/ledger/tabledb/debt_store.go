@@ -96,6 +96,9 @@ func (t *LogTxn) narrowOthers(paid *payment) (runs []*openRun, err error) {
 	seen, overlaps := map[piece.Owner]bool{paid.Announcement: true}, overlapsAny(Brief(slices.Clone(paid.partitions)))
 	for i := range h.open {
 		open := &h.open[i]
+		if open.LoaderName != paid.LoaderName && !paid.mayPayAny(open.OwedMarks) {
+			continue
+		}
 		if !open.Listed || seen[open.run()] || !slices.ContainsFunc(open.Partitions, func(p Partition) bool { return overlaps(p.Name) }) {
 			continue
 		}

@@ -2,16 +2,18 @@ package tabledb
 
 // This file finds, in a batch or a fold, the few files that resemble offered ones. It does for them what partition_index.go does for small loads.
 //
-// Their records cannot have a hash for each file. So a node reads each one's list once, and remembers some 50 bytes for each file. It
-// reads the list again only if one of those hashes is offered.
+// Their records cannot have a hash for each file. So a node reads each one's list once, and remembers 20 bytes for each file, and 50 more once
+// a file is offered for its partition. It reads the list again only if one of those hashes is offered.
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
 
@@ -19,21 +21,30 @@ import (
 // offers its whole folder every time needs those of all its files.
 const decodedFiles = 200_000
 
-// A sieve has the low halves of the hashes by which an offer's files and their other versions find each other. It never changes, since lists are sifted side by side.
+// A sieve has the low halves of the hashes by which an offer's files and their other versions find each other. Lists may be sifted side by side.
 type sieve struct {
 	marks []uint32 // sorted
 	// most is how many files with one mark, in one partition, a comparison would use.
 	most int
+
+	mu      sync.Mutex
+	offered partition.Set
 }
 
-// eachMark leaves out RealFolder, which every file of a shipper has.
-func (s Source) eachMark(yield func(uint32) bool) {
-	for _, hash := range append(s.signs(), s.Fingerprint.Folder) {
-		if hash != 0 && !yield(uint32(hash)) {
-			return
+// appendMarks leaves out RealFolder, which every file of a shipper has. Beside says that the file is in one of an offer's partitions.
+// Elsewhere its name and most of its rows mean nothing (comparison.index, indexRows), and a shipper may use the same names every hour.
+func (s Source) appendMarks(marks []uint32, beside bool) []uint32 {
+	f := s.Fingerprint
+	hashes := slices.Concat([]uint64{binary.BigEndian.Uint64(s.ID[:])}, f.Paths, f.Sample[:min(len(f.Sample), rowMarksOfFile)])
+	if beside {
+		hashes = s.signs()
+	}
+	for _, hash := range append(hashes, f.Folder) {
+		if hash != 0 {
+			marks = append(marks, uint32(hash))
 		}
 	}
-	yield(uint32(s.contentHash()))
+	return append(marks, uint32(s.contentHash()))
 }
 
 // sieveOf gives none for an offer that must be compared with whole partitions.
@@ -41,10 +52,10 @@ func sieveOf(offer Offer) *sieve {
 	if len(offer.Replace) > 0 {
 		return nil
 	}
-	s := &sieve{most: mostCandidates + len(offer.Present) + len(offer.Sources)}
+	s := &sieve{most: mostCandidates + len(offer.Present) + len(offer.Sources), offered: offer.partitions()}
 	hashes := slices.Clone(offer.Present)
 	for _, source := range offer.Sources {
-		s.marks, hashes = slices.AppendSeq(s.marks, source.eachMark), append(hashes, source.Fingerprint.Narrower...)
+		s.marks, hashes = source.appendMarks(s.marks, true), append(hashes, source.Fingerprint.Narrower...)
 	}
 	for _, hash := range hashes {
 		s.marks = append(s.marks, uint32(hash))
@@ -56,6 +67,13 @@ func sieveOf(offer Offer) *sieve {
 func (s *sieve) has(mark uint32) bool {
 	_, found := slices.BinarySearch(s.marks, mark)
 	return found
+}
+
+// isBeside reports whether a load has one of the offer's partitions.
+func (s *sieve) isBeside(load *Load) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(load.Partitions, func(p Partition) bool { return s.offered.Has(p.Name) })
 }
 
 // meets reports whether it has one of some sorted marks.
@@ -72,10 +90,12 @@ func (s *sieve) sift(load Load, sources []Source) (kept []Source) {
 		mark      uint32
 		partition string
 	}
-	used := map[use]int{}
+	used, beside := map[use]int{}, s.isBeside(&load)
+	var marks []uint32
 	for _, source := range sources {
 		keeps := false
-		for mark := range source.eachMark {
+		marks = source.appendMarks(marks[:0], beside)
+		for _, mark := range marks {
 			if s.has(mark) && load.Has(source.Partition) {
 				u := use{mark, source.Partition}
 				used[u]++
@@ -94,8 +114,30 @@ func (s *sieve) passesOver(l *Ledger, load *Load) bool {
 	if s == nil || load.Members == 0 {
 		return false
 	}
-	marks, known := l.MirrorOf(TableOfLoad(load.ID)).contents.Load(contentsKey{load: load.ID, marks: true})
-	return known && !s.meets(marks.([]uint32))
+	marks, known := l.MirrorOf(TableOfLoad(load.ID)).contents.marksOf(load.ID, s.isBeside(load))
+	return known && !s.meets(marks)
+}
+
+// marksOf gives the sorted marks of a load's files.
+func (k *knownContents) marksOf(load piece.Owner, beside bool) (marks []uint32, known bool) {
+	stored, known := k.Load(contentsKey{load: load, marks: true, beside: beside})
+	marks, _ = stored.([]uint32)
+	return marks, known
+}
+
+// noteMarks is given all of a load's sources.
+func (k *knownContents) noteMarks(load piece.Owner, sources []Source, beside bool) []uint32 {
+	marks, known := k.marksOf(load, beside)
+	if known {
+		return marks
+	}
+	for _, source := range sources {
+		marks = source.appendMarks(marks, beside)
+	}
+	slices.Sort(marks)
+	marks = slices.Clone(slices.Compact(marks))
+	k.Store(contentsKey{load: load, marks: true, beside: beside}, marks)
+	return marks
 }
 
 // sourcesOf is Ledger.Sources with only those of a merged load's files that the sieve keeps, if there is one.
@@ -112,14 +154,9 @@ func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load) ([]Source, 
 			return nil, err
 		}
 	}
-	known, key := &l.MirrorOf(TableOfLoad(load.ID)).contents, contentsKey{load: load.ID, marks: true}
-	if _, found := known.Load(key); !found {
-		var marks []uint32
-		for _, source := range all {
-			marks = slices.AppendSeq(marks, source.eachMark)
-		}
-		slices.Sort(marks)
-		known.Store(key, slices.Clone(slices.Compact(marks)))
+	known := &l.MirrorOf(TableOfLoad(load.ID)).contents
+	if known.noteMarks(load.ID, all, false); s.isBeside(&load) {
+		known.noteMarks(load.ID, all, true)
 	}
 	kept := s.sift(load, all)
 	if len(kept) > 0 && !isCached {

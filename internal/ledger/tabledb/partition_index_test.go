@@ -161,3 +161,25 @@ func TestASieveGivesTheVerdictThatAllOfTheMergedLoadsFilesGive(t *testing.T) {
 		t.Error("the sieve left no file out")
 	}
 }
+
+func TestANameOrAFirstRowThatRecursInOtherPartitionsHasNoListReadAgain(t *testing.T) {
+	file := func(hour int) Source {
+		f := Fingerprint{Content: piece.Name(hour), Paths: []uint64{uint64(100 + hour)}, Name: 7, FirstRow: 8, Sample: []uint64{uint64(200 + hour)}}
+		return Source{ID: piece.Name("file", hour), Partition: fmt.Sprint("hour=", hour), Fingerprint: f}
+	}
+	corrected := file(1)
+	corrected.ID, corrected.Fingerprint.Content, corrected.Fingerprint.Paths, corrected.Fingerprint.Sample = piece.Name("x"), piece.Name("y"), []uint64{1}, []uint64{2}
+	moved := file(2)
+	moved.Fingerprint.Sample = file(1).Fingerprint.Sample
+	folded := []Source{file(1)}
+	load := Load{ID: "fold", Partitions: PartitionsOf(folded, nil)}
+	for name, c := range map[string]struct {
+		offered Source
+		meets   bool
+	}{"the next hour's file": {file(2), false}, "its name in its partition": {corrected, true}, "its rows in another": {moved, true}} {
+		s := sieveOf(Offer{Sources: []Source{c.offered}})
+		if meets := s.meets(new(knownContents).noteMarks(load.ID, folded, s.isBeside(&load))); meets != c.meets || len(s.sift(load, folded)) > 0 != c.meets {
+			t.Errorf("%s: the list is read again (%v), and gives %d files", name, meets, len(s.sift(load, folded)))
+		}
+	}
+}

@@ -22,6 +22,8 @@ type payment struct {
 	// paths and versions have the marks of its files.
 	paths, versions map[uint64]bool
 	searched        map[uint64]bool
+	// marks has the low halves of the versions.
+	marks map[uint32]bool
 	// sets has the digests of the sets of its files that an earlier command may have found. Few debts need them.
 	sets func() map[uint64]bool
 }
@@ -35,6 +37,10 @@ func paymentOf(n Notice) payment {
 		if len(f.Listed) > 0 {
 			p.partitions = append(p.partitions, f.Partition)
 		}
+	}
+	p.marks = make(map[uint32]bool, len(p.versions))
+	for version := range p.versions {
+		p.marks[uint32(version)] = true
 	}
 	p.sets = sync.OnceValue(func() map[uint64]bool {
 		sets := map[uint64]bool{}
@@ -100,6 +106,25 @@ func (p payment) pay(d Debt) Debt {
 		}
 		return part
 	})
+}
+
+// marks gives the value of Load.OwedMarks. They spare each success reading the debts of all other loaders that are running.
+func (d Debt) marks() []uint32 {
+	marks := []uint32{0} // so that a debt without files has one
+	for _, part := range d.Parts {
+		if part.Unlisted > 0 || len(marks)+len(part.Files) > mostContents {
+			return nil
+		}
+		for _, f := range part.Files {
+			marks = append(marks, uint32(f.Version))
+		}
+	}
+	return marks
+}
+
+// mayPayAny reports whether it may reduce another loader's debt that has these marks. Only the very same files can do that.
+func (p payment) mayPayAny(marks []uint32) bool {
+	return len(marks) == 0 || slices.ContainsFunc(marks, func(mark uint32) bool { return p.marks[mark] })
 }
 
 // missed reports whether the command would have paid more of its loader's debt if it had begun later.

@@ -116,6 +116,8 @@ type Load struct {
 	RowMarks []uint32 `cbor:"RowMarks,omitempty"`
 	// FileMarks has a hash of every sign by which its files are found in their partitions, if they are few (see partition_index.go).
 	FileMarks []uint32 `cbor:"356,keyasint,omitempty"`
+	// OwedMarks, of an open load, stand for the files that its command owed when the record was written. Without any, it may owe every file.
+	OwedMarks []uint32 `cbor:"430,keyasint,omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:"Replacing,omitempty"`
 	// Appended says that some of its files would have been refused without --append.

@@ -24,6 +24,8 @@ const (
 	mostChanges = 16
 	// keysPerRead is about how many keys a voter lists in the time that it takes to answer a request.
 	keysPerRead = 256
+	// valuesPerRequest of a version key take a voter about as long as the request itself.
+	valuesPerRequest = 32
 	// followWithin leaves most of a try for listing the keys, if the voter is at another site and each read crosses a link.
 	followWithin = time.Second
 )
@@ -76,26 +78,42 @@ func withChanges(writes []clientv3.Op) []clientv3.Op {
 }
 
 // changesBetween reads back from one value of a version key to an earlier one. It reports false unless it arrives at
-// that very value within so many reads, and every write on the way has named its records.
-func changesBetween(t kv.Txn, from, to *mvccpb.KeyValue, mostReads int64) (all changes, complete bool) {
-	if from == nil || to == nil || to.Version <= from.Version || to.Version-from.Version > mostReads {
+// that very value within so many requests, and every write on the way has named its records.
+func changesBetween(t kv.Txn, from, to *mvccpb.KeyValue, mostRequests int64) (all changes, complete bool) {
+	if from == nil || to == nil || to.Version <= from.Version || to.Version-from.Version > mostRequests*valuesPerRequest {
 		return all, false
 	}
 	ctx, cancel := context.WithTimeout(t.Ctx, followWithin)
 	defer cancel()
-	for t.Ctx = ctx; to.Version > from.Version; {
+	var earlier []*mvccpb.KeyValue
+	for t.Ctx = ctx; to.Version > from.Version; to, earlier = earlier[0], earlier[1:] {
 		var c changes
 		if kv.Decode(to.Value, &c) != nil {
 			return all, false
 		}
 		all.Loads, all.Seals = append(all.Loads, c.Loads...), append(all.Seals, c.Seals...)
-		t.Revision = to.ModRevision - 1
-		before, err := t.Peek(string(to.Key)) // fails if that revision has been compacted, as all before a restore have
-		if err != nil || before[0].GetVersion() != to.Version-1 {
+		if len(earlier) == 0 && mostRequests > 0 {
+			earlier, mostRequests = valuesBefore(t, to, to.Version-from.Version), mostRequests-1
+		}
+		if len(earlier) == 0 || earlier[0].GetVersion() != to.Version-1 {
 			return all, false
 		}
-		to = before[0]
 	}
 	all.Loads, all.Seals = slices.Compact(slices.Sorted(slices.Values(all.Loads))), slices.Compact(slices.Sorted(slices.Values(all.Seals)))
 	return all, to.ModRevision == from.ModRevision && bytes.Equal(to.Value, from.Value)
+}
+
+// valuesBefore gives up to so many earlier values of a key, the latest first. It reads the key at each of the revisions just before, since most writes
+// to a busy log are of one table. It gives none if one of those has been compacted, as all before a restore have.
+func valuesBefore(t kv.Txn, value *mvccpb.KeyValue, most int64) (earlier []*mvccpb.KeyValue) {
+	var reads []clientv3.Op
+	for back := range min(most, valuesPerRequest, value.ModRevision-1) {
+		t.Revision = value.ModRevision - 1 - back
+		reads = append(reads, t.Reading(string(value.Key)))
+	}
+	found, _ := t.Fetch(reads...)
+	for _, each := range found {
+		earlier = append(earlier, firstOf(each))
+	}
+	return slices.CompactFunc(earlier, func(a, b *mvccpb.KeyValue) bool { return a.GetVersion() == b.GetVersion() })
 }

@@ -26,6 +26,8 @@ const (
 	// auditedKeys is how many keys are listed for each version on average, though the changes are known. That finds the
 	// records which a damaged voter once failed to show.
 	auditedKeys = 16
+	// leastLogKeys has a site's log read as a large table is, however few its keys. It changes hundreds of times a second, and a listing takes four requests.
+	leastLogKeys = 1 << 12
 )
 
 // A tableMirror is what this node has read of a table.
@@ -45,9 +47,9 @@ type tableMirror struct {
 	// version is the record of last's version key, or nil if the mirrors may have left that version. listed counts that key's writes up to the last listing.
 	version *mvccpb.KeyValue
 	listed  int64
-	// leastKeys lets a test have a small table read as a large one is.
+	// LeastKeys has a small table read as a large one is.
 	LeastKeys int
-	// unplaced has the keys of the loads that are not in last.committed, and disturbed says that one which is has changed.
+	// unplaced has the keys of the loads that have changed since last, and disturbed says that one of those is in last.committed.
 	unplaced  map[string]bool
 	disturbed bool
 	index     *indexBuilder
@@ -55,6 +57,9 @@ type tableMirror struct {
 
 func newTableMirror(id string, isLog bool) *tableMirror {
 	m := &tableMirror{latch: core.NewLatch(), seals: core.NewMirror(SealPrefix+id+"/", DecodeSeal), unplaced: map[string]bool{}, disturbed: true}
+	if isLog {
+		m.LeastKeys = leastLogKeys
+	}
 	previous := map[piece.Node]Load{}
 	m.loads = core.NewMirror(LoadPrefix+id+"/", func(stored *mvccpb.KeyValue) (*Load, error) {
 		load, err := DecodeLoad(stored)
@@ -68,7 +73,7 @@ func newTableMirror(id string, isLog bool) *tableMirror {
 		return &load, err
 	})
 	m.loads.Changed = func(key string, existed bool) {
-		m.disturbed = m.disturbed || existed && !m.unplaced[key]
+		m.disturbed = m.disturbed || existed && !m.unplaced[key] && m.loads.Records[key].Value.Since != 0
 		m.unplaced[key] = true
 	}
 	return m
@@ -90,7 +95,7 @@ func (l *Load) shareMemory(like Load) {
 }
 
 // read makes last the version that the table has at the transaction's revision.
-func (m *tableMirror) read(t *Txn, id string, version int64) error {
+func (m *tableMirror) read(t *Txn, id string) error {
 	found, err := t.Fetch(t.Reading(TablePrefix+id), t.Reading(VersionPrefix+id), t.Reading(GrantPrefix+id+"/", clientv3.WithPrefix()))
 	if err != nil {
 		return err
@@ -109,7 +114,7 @@ func (m *tableMirror) read(t *Txn, id string, version int64) error {
 	if err != nil {
 		return err
 	}
-	if h.Version = version; !sameSeals {
+	if h.Version = kvs[1].GetModRevision(); !sameSeals {
 		h.seals = m.seals.Sorted(func(a, b *Seal) int {
 			return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Partition, b.Partition))
 		})
@@ -121,9 +126,6 @@ func (m *tableMirror) read(t *Txn, id string, version int64) error {
 		m.rebuild(&h)
 	}
 	m.unplaced, m.disturbed = map[string]bool{}, false
-	for _, load := range h.open {
-		m.unplaced[load.key] = true
-	}
 	m.last, m.lastRead, m.version = h, t.Revision, kvs[1]
 	return nil
 }
@@ -138,12 +140,22 @@ func firstOf(found *clientv3.GetResponse) *mvccpb.KeyValue {
 // sync brings the records to the transaction's revision.
 func (m *tableMirror) sync(t *Txn, version *mvccpb.KeyValue) (sameSeals bool, err error) {
 	from, keys := m.version, int64(max(m.LeastKeys, len(m.loads.Records)+len(m.seals.Records)))
-	m.version = nil
 	if t.Revision < m.lastRead+core.FarBehind && (version.GetVersion()-m.listed)*auditedKeys < keys {
-		if c, complete := changesBetween(*t.Txn, from, version, keys/keysPerRead); complete {
-			return len(c.Seals) == 0, cmp.Or(m.loads.SyncOnly(t.CoreTxn, c.Loads), m.seals.SyncOnly(t.CoreTxn, c.Seals))
+		c, complete := changesBetween(*t.Txn, from, version, keys/keysPerRead)
+		if complete {
+			err = cmp.Or(m.loads.SyncOnly(t.CoreTxn, c.Loads), m.seals.SyncOnly(t.CoreTxn, c.Seals))
+		}
+		// A reader that runs out of time must not leave the next one all the keys to list, or each would run out of time in turn.
+		if len(m.unplaced)+len(c.Seals) > 0 {
+			m.version = nil
+		}
+		if complete {
+			return len(c.Seals) == 0, err
+		} else if t.Ctx.Err() != nil {
+			return false, kv.Unanswered{Err: t.Ctx.Err()}
 		}
 	}
+	m.version = nil
 	if _, err := m.loads.Sync(t.CoreTxn); err != nil {
 		return false, err
 	}
@@ -173,7 +185,7 @@ func (m *tableMirror) extend(h *History) bool {
 	if m.disturbed || h.Version < last.Version || m.index.since > last.Version || !sameAmendments || !slices.Equal(h.DroppedColumns, last.DroppedColumns) {
 		return false
 	}
-	open, added := m.inOrder(slices.Collect(maps.Keys(m.unplaced)))
+	opened, added := m.inOrder(slices.Collect(maps.Keys(m.unplaced)))
 	isOdd := func(r *core.Record[*Load]) bool {
 		load := *r.Value
 		return load.Since <= last.Version || load.Since > h.Version || len(load.Partitions) == 0 || len(h.HideDropped(load, h.Version).Hidden) > 0 ||
@@ -182,7 +194,7 @@ func (m *tableMirror) extend(h *History) bool {
 	if len(added) > cap(last.Committed)-len(last.Committed) || slices.ContainsFunc(added, isOdd) {
 		return false
 	}
-	h.open, h.Committed, h.places, h.replaced, h.Amendments = open, last.Committed, last.places, last.replaced, last.Amendments
+	h.open, h.Committed, h.places, h.replaced, h.Amendments = m.openWith(opened), last.Committed, last.places, last.replaced, last.Amendments
 	for _, r := range added {
 		shared := len(m.index.loads) == len(h.Committed) && isPrefix(m.index.loads, h.Committed)
 		if h.place(r); shared {
@@ -193,6 +205,27 @@ func (m *tableMirror) extend(h *History) bool {
 	}
 	h.index = new(m.index.loadIndex)
 	return true
+}
+
+// openWith gives the last version's open loads that have not changed, with some others among them.
+func (m *tableMirror) openWith(others []Load) []Load {
+	if len(m.unplaced) == 0 {
+		return m.last.open
+	}
+	open := make([]Load, 0, len(m.last.open)+len(others))
+	for i := range m.last.open {
+		load := &m.last.open[i]
+		for ; len(others) > 0 && BySince(&others[0], load) < 0; others = others[1:] {
+			open = append(open, others[0])
+		}
+		if !m.unplaced[load.key] {
+			open = append(open, *load)
+		}
+	}
+	if open = append(open, others...); len(open) == 0 {
+		return nil
+	}
+	return slices.Clip(open)
 }
 
 // rebuild gives a version its loads, in new arrays with room to grow.

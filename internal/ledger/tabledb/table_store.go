@@ -77,7 +77,10 @@ func (t *Txn) HistoryAt(id string, version int64, first bool) (h History, err er
 		// Another reader has meanwhile seen a later version. That serves as well, and saves taking the mirror back.
 		t.Revision = m.lastRead
 	} else if m.last.Version != version {
-		if err := m.read(t, id, version); err != nil {
+		if first && t.Ledger.isLog { // one reading of the newest version then serves all that wait for the latch
+			t.MoveOn()
+		}
+		if err := m.read(t, id); err != nil {
 			return h, err
 		}
 	}

@@ -258,7 +258,7 @@ func (c *cutting) look(ctx context.Context) (err error) {
 	} else if c.cut.Made = true; !hasShare {
 		return nil
 	}
-	return cuts.Write(ctx, c.key(), c.cut)
+	return cuts.Make(ctx, c.key(), c.cut)
 }
 
 // lookAgain is for a job that the site has answered before. Its cut cannot change, so it starts again if that is lost, or if a load

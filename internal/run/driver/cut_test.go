@@ -1,6 +1,9 @@
 package driver
 
 import (
+	"context"
+	"crypto/sha256"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +51,48 @@ func TestAJobReadsEachConfirmedLoadOnceWheneverThatIsPublished(t *testing.T) {
 		if unread != 1000 {
 			t.Errorf("published after step %d, its record says that it has not read %d rows", publishedAt, unread)
 		}
+	}
+}
+
+func TestACutReadsTheBatchesThatItsSiteHadMadeInThePlaceOfTheirLoads(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNight(t), t.Context()
+	log := n.Ledger.Log
+	merge := func(from, before int) {
+		s := sure(log.Publishing.Read(ctx, tabledb.TableID("t")))
+		sure(0, log.Batches().Make(ctx, func(_ context.Context, id piece.Owner, _ []piece.Column, rows []tabledb.Stretch) ([]piece.Split, error) {
+			split := piece.Split{File: piece.File{Hash: sha256.Sum256([]byte(id)), Size: 1}}
+			for _, stretch := range rows {
+				split.Rows += stretch.Len()
+			}
+			return []piece.Split{split}, nil
+		}, s.Table, s.Unpublished()[from:before]))
+	}
+	for _, rows := range []int64{10, 20, 40, 80, 160} {
+		n.bring("p=1", rows, plain)
+	}
+	merge(0, 3)
+	j, _ := n.run("FROM t, u")
+	n.askSite("a", j)
+	n.bring("p=1", 5000, plain)
+	merge(3, 5) // too late: the input never changes
+	n.flush("a", "t")
+
+	key, splits := sitelog.CutKey{TableID: tabledb.TableID("t"), Name: j.Pin[0].CutName}, []int64{}
+	loads := sure(sitelog.CutsOf(log).Loads(ctx, key))
+	for _, load := range loads {
+		splits = append(splits, sure(n.Ledger.Splits(ctx, load))[0].Rows)
+	}
+	if rows := n.rowsPinnedBy(j); !slices.Equal(splits, []int64{70, 80, 160}) || rows != "312 and 2" {
+		t.Errorf("the job reads %s rows, and splits of %v in the tail", rows, splits)
+	}
+
+	sure(0, log.Change(ctx, key.TableID, func(t *tabledb.LogTxn) error {
+		_, err := tabledb.TrimBatches(t.Txn.Txn, key.TableID, loads[0].Positions.Last)
+		return err
+	}))
+	if answer := n.askSite("a", j); len(answer.Outdated) == 0 {
+		t.Error("the job goes on although the log has lost a batch of its cut")
 	}
 }
 

@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/sitelog"
@@ -53,6 +55,23 @@ func (b *batcher) see(s sitelog.Standing) {
 			slog.Warn("publish: merge small loads; they will be published one by one", "table", s.Tail.Name, "err", err)
 		}
 	})
+}
+
+// keepSeeing goes on merging until it is stopped. A round at a dark site waits for the ledger for half a minute, in which several batches may fill.
+func (b *batcher) keepSeeing(ctx context.Context, table string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var seeing sync.WaitGroup
+	seeing.Go(func() {
+		for ctxtime.Sleep(ctx, lookEvery) {
+			if s, err := b.term.Ledger.Log.Publishing.Read(ctx, table); err == nil {
+				b.see(s)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		seeing.Wait()
+	}
 }
 
 func (b *batcher) merge(table string, loads []tabledb.Load) error {

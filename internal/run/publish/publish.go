@@ -98,7 +98,9 @@ func (t *term) work(w *worker, woken <-chan struct{}) {
 		if again = nil; wait > 0 {
 			again = time.After(wait)
 		}
-		if err != nil || w.isBusy {
+		if err != nil && !t.Ledger.Log.InReach() { // each round goes through the whole tail
+			ctxtime.Sleep(t.ctx, retryAfter)
+		} else if err != nil || w.isBusy {
 			ctxtime.Sleep(t.ctx, busyRest)
 		}
 	}

@@ -72,7 +72,8 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	w.name, w.isBusy = s.Tail.Name, s.IsBusy(w.Ledger.Latest())
-	w.batcher.see(s) // first, since a dark site goes on merging
+	w.batcher.see(s)
+	defer w.batcher.keepSeeing(ctx, w.table)()
 	if err := cmp.Or(w.publish(ctx, s), w.reopen(ctx, s)); err != nil {
 		return 0, err
 	} else if len(s.Tail.Loads)+len(s.Tail.Events) == 0 && !s.Tail.Gate.IsShut() {
