@@ -19,7 +19,7 @@ var largeTypes = map[string]int{
 	"internal/decide/lead.Lead":         51,
 	"internal/ledger.Ledger":            126,
 	"internal/ledger.txn":               85,
-	"internal/ledger/tabledb.Ledger":    61,
+	"internal/ledger/tabledb.Ledger":    60,
 	"internal/ledger/tabledb.Table":     55,
 	"internal/mesh.Mesh":                113,
 	"internal/plan/bind.block":          74,

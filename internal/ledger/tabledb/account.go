@@ -174,7 +174,7 @@ func (a *account) add(run piece.Owner, d Debt) error {
 		}
 	}
 	owed := Brief(d.partitions())
-	gained, err := InventoryOf(a.t.Ctx, a.t.errand.Ledger, Except(recentLoads(now, checked), func(l Load) bool { return l.FirstVersion() <= checked }), a.site, overlapsAny(owed))
+	gained, err := InventoryOf(a.t.Ctx, a.t.errand.Ledger, d.mayBePaidBy(recentLoads(now, checked), checked), a.site, overlapsAny(owed))
 	if err != nil {
 		return kv.Unanswered{Err: err}
 	}
@@ -193,6 +193,25 @@ func (a *account) add(run piece.Owner, d Debt) error {
 	a.failed, a.changed[d.Loader] = true, true
 	a.debts[d.Loader] = Debt{Loader: d.Loader, Parts: a.debts[d.Loader].Parts}.plus(d)
 	return nil
+}
+
+// mayBePaidBy keeps those of some loads that came after a version, and may have a file at one of the debt's paths. A dark site's
+// whole tail comes after every version, and to read all its lists for each failure would have more commands fail.
+func (d Debt) mayBePaidBy(loads []Load, version int64) (kept []Load) {
+	owed, lacksPath := map[uint32]bool{}, false
+	for _, part := range d.Parts {
+		for _, f := range part.Files {
+			owed[uint32(f.Path)] = true // as in Load.FileMarks
+			lacksPath = lacksPath || f.Path == FoundFile{}.pathIn(part.Partition)
+		}
+	}
+	for i := range loads {
+		load := &loads[i]
+		if (lacksPath || len(load.FileMarks) == 0 || slices.ContainsFunc(load.FileMarks, func(mark uint32) bool { return owed[mark] })) && load.FirstVersion() > version {
+			kept = append(kept, *load)
+		}
+	}
+	return kept
 }
 
 // save writes the debts that have changed, and reports whether any has.

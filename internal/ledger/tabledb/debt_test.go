@@ -221,3 +221,17 @@ func TestADebtIsToldWithItsLoaderACountAPathAndTheRemedy(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailureIsComparedOnlyWithTheLoadsThatMayHaveItsFiles(t *testing.T) {
+	var tail []Load
+	var files []Source
+	for n := range uint64(100) {
+		file := Source{ID: piece.Name(n), Partition: "day=1", Fingerprint: Fingerprint{Content: piece.Name("bytes", n), Paths: []uint64{n + 1}}}
+		files, tail = append(files, file), append(tail, Load{Since: unpublished + int64(n), FileMarks: fileMarksOf([]Source{file})})
+	}
+	tail[7].FileMarks = nil // as a large load has
+	d := debtOf(Run{}, byOffer, findingsOf(files[40:41]), 5, func(string, FoundFile) bool { return true })
+	if kept := d.mayBePaidBy(tail, 5); len(kept) != 2 || kept[0].Since != tail[7].Since || kept[1].Since != tail[40].Since {
+		t.Errorf("it is compared with %d loads", len(kept))
+	}
+}
