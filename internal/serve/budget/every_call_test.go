@@ -86,9 +86,10 @@ func (v victim) routes(t *testing.T) (all []route) {
 		"ReadPart": &api.ReadPartRequest{Job: v.ended.Id}, "PlanRead": &api.PlanReadRequest{Sql: `FROM "` + v.ended.Id + `"`},
 		"SelectPart": &api.SelectPartRequest{Job: v.ended.Id, Selection: &api.Selection{Sql: "FROM it"}}, "DoGet": &flight.Ticket{Ticket: ticket},
 	}
-	const listings = "Jobs History Tables Catalog Grants Loads Users Nodes Doctor Forecast Backup "
+	const listings = "Jobs History Tables Catalog Grants Loads Users Nodes Doctor Forecast Backup Environments "
 	const shortAnswers = "TablesRead Declare CopyBy Restrict Release Retain Seal Drop Revert Attach Detach AnnounceLoad Forgo BeginLoad PutSplit ReuseSplits Readers ReadFiles " +
 		"ListSplits CommitLoad RenewLoad AbortLoad Keep BackupSaved SetUser RevokeUser CapPriority GiveName Invite Drain Remove DeclareLost " +
+		"BeginEnvironment PutEnvironmentChunk AddEnvironment RemoveEnvironment " +
 		"Handshake ListFlights GetFlightInfo PollFlightInfo GetSchema DoPut DoExchange DoAction ListActions"
 	for name := range strings.FieldsSeq(listings + shortAnswers) {
 		requests[name] = new(api.Done) // an empty message
