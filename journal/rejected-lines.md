@@ -61,3 +61,26 @@ No new way to wait was needed. A load that leaves out a partition fails, and so 
 
 A copy in an attached location is left out of the listing, and is not recorded as a file without rows. If it were, the original's deletion would pass for a rename, and its rows would be lost in silence.
 As it is, the copy is then read as a new file.
+
+## What it costs
+
+Seconds of CPU for `braid load` of one file with five columns, as the median and range of five runs in turns, on three cores of a crowded machine. The dirty files have one cut line in 10,000.
+
+| File | Before | After | With quarantine | With quarantine, dirty |
+|---|---|---|---|---|
+| CSV, 1.5 M rows | 2.69 (2.20-2.74) | 2.62 (2.60-2.84) | 2.85 (2.56-3.02) | 2.94 (2.79-3.27) |
+| JSON lines, 1 M rows | 2.09 (2.07-2.15) | 2.08 (2.08-2.14) | 2.37 (2.29-2.42) | 2.40 (2.35-2.51) |
+| CSV, 1,000 rows | 0.19 | 0.19 | 0.19 | |
+
+A count and a sum took 0.24 to 0.26 s without the hidden columns, and 0.25 to 0.28 s with them.
+
+## What went wrong
+
+My first way to leave out a partition offered the remaining files again within one run of the command. But an offer replaces what its run owes, so the bad file was forgotten, and a job finished without it.
+The reproduction of [F5](bugs/F5.md) found that. My own test had not, since its bad partition had no earlier rows, and so held jobs anyway. Now the failed run ends, and a second one loads the rest.
+
+## What is left
+
+- A value that only DuckDB's cast refuses, such as one beyond `INTEGER` or unlike its folder's, still refuses its file. The reader no longer has the line by then.
+- A job on a derived table repeats its sources' notes, and does not add them up. Two equal notes show as one.
+- No test has rejected lines pass through a fold, a slice, retention, a drain or a fault. A heal was tried once, by hand.
