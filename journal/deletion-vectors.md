@@ -66,4 +66,16 @@ The mask itself costs 2%, so I take those files for the cause of the slow scan, 
 Preferring a Bloom filter even for a divided table took that MERGE from 1.50 to 1.32 MB, in one pair of runs. It is not in this tree.
 What to try next: keep second copies at the homes whatever the link, give a table longer runs at one pair of homes, and merge a pair's small files by their count.
 
-A table that is updated without a pause is never compacted. Before, each statement rewrote it.
+## A table that is always being changed
+
+Such a table was never compacted. A compaction began at a random moment, took up to 512 MB, and waited twice as long after each race that it lost.
+
+| Option | Why, or why not |
+|---|---|
+| Carry later vectors over to the new files | It is the only way that needs no pause. But every reader would need a second kind of mask, by a stored row number. Not built |
+| Have statements wait for a compaction that has lost twice | It breaks the promise that none does, and adds a way to wait |
+| **Fit it between two statements** | Chosen. It begins as a statement ends, takes half as many files after each lost race, and goes on without a new wait once one has finished (`compact/progress.go`) |
+
+One trial updated a twentieth of 390,000 rows again and again, with pauses of 2.5 s, on three sites and crowded cores. Compactions of 13, 6 and 3 files gave way, and then four of the five that took one file finished. The table was right.
+The trial ended before they had caught up, and the old rule was not run beside it. In another, with pauses of 1.2 s and the table in one file of 400,000 rows, the only compaction gave way.
+**So a table without a long enough pause is still not compacted,** and night 400 has still not been measured.

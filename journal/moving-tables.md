@@ -51,4 +51,14 @@ These are single runs, with every answer right. The four changes ran together, a
 | The night: s; MB on all links | 52.0; 40.4 | 34.2; 30.4 | |
 | The day, MB | 274 | 278 | |
 
+[The full form](warehouse-where-the-time-goes.md#with-tables-at-their-copies-homes-and-cheaper-packing) took 24, 24 and 30 s where it took 33, 39 and 50, with other changes too.
+A table that is written by one key and read by another is moved every day, for its later readers.
+
+The test of a move failed in three of six runs before it was landed. A late refactoring had left the move without a placement rule, so it ignored the homes, and three sites often hid that by chance.
+
 The fourth change has a group reduced where the job makes the most of its parts, and not where the parts are largest, since a job may read few of their columns. It did not act here.
+
+## A filter's size
+
+The same logs had `stg_payments` guessed at 0.2 MB, where it has 8. A bound such as `$day::DATE + 1` or `- INTERVAL 7 DAY` counted as a condition of which nothing is known.
+Such jobs looked small, and `card_jumps` got one reducer and no copy. The planner now works those bounds out (`rel/dates.go`), and `card_jumps` sends under 0.5 MB in the full form. That gain was not measured by itself.

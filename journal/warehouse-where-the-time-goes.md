@@ -167,3 +167,92 @@ They had one earlier night where the others had two, to save time. All 418 outpu
 | 236981 | 3.3 | 31 | 33 | 40; 8 | 50; 9 |
 
 The same chain still ends the night. Its last two steps take 14 to 22 s, and its first takes 13 to 28 s for 4 to 6 MB. The night's 331 to 347 CPU seconds alone need 11 s of the 32 cores.
+
+## With tables at their copies' homes, and cheaper packing
+
+[State tables now follow their copies](moving-tables.md), and a pack no longer reads the slices. These runs have both, and the other changes of those days, so they do not show each one's gain.
+They are the same three seeds on the same kind of machine, with one earlier night. **The cold nights were not run again:** the ratios are against those above. All 418 outputs were right, and the cores waited 30 to 56 s for their host.
+
+| Seed | The night, s | Before | Times faster than cold | MB at night | MB in 24 hours, over cold's | `stg_scans` | `fct_journeys` | The `MERGE` | `mart_undelivered` |
+|---|---|---|---|---|---|---|---|---|---|
+| 418263 | 24.2 | 33 | 5.8 | 88 | 1,426: **2.18** | 15 | 17 | 21 | 23 |
+| 790514 | 23.8 | 39 | 4.7 | 86 | 1,258: **2.11** | 16 | 18 | 21 | 23 |
+| 236981 | 30.0 | 50 | 4.8 | 120 | 1,279: 1.87 | 20 | 23 | 26 | 28 |
+
+The target of 6 is missed. The `MERGE` and its mart now send under half a megabyte each, and take 5 or 6 s together, where they took 14 to 22.
+The 24 hours' bytes have risen by 3 to 12%, and two seeds miss that target of 2. The moves are a likely cause, but the day was not traced. Moves and a week's first copy are sent once, and this benchmark counts both.
+
+The first seed had debug logs, and gave this table. The limit is the CPU time over the cores, since the links' bound for a warm night has still not been computed.
+
+| Time and limits | |
+| --- | --- |
+| **The run,** with 62 jobs on 18 nodes, s | 24.2 |
+| CPU of tasks and nodes, s; that over the 32 cores | 220.8; 6.9 |
+| **The run over that limit** | 3.5 |
+| Pieces, parts and probes between sites, MB | 71.2 |
+| Sending from chicago to hamburg: s; MB | 13.7; 3.8 |
+| Sending from hamburg to sydney: s; MB | 13.6; 1.3 |
+
+| Seconds until nodes had ended their last task | Half | 90% | The last | Which was | Tasks | CPU s | MB sent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Map | 22.2 | 23.0 | 23.0 | mumbai/1 | 686 | 33.5 | 0.0 |
+| Combine | 22.7 | 23.0 | 23.0 | mumbai/0 | 654 | 11.8 | 0.0 |
+| Transfer between sites | 22.8 | 23.3 | 23.6 | santiago/1 | 3,138 | 0.0 | 44.7 |
+| Reduce | 22.7 | 23.3 | 23.5 | hamburg/2 | 553 | 11.5 | 0.0 |
+| Second copy | 23.1 | 23.7 | 23.7 | hamburg/2 | 2,238 | 42.3 | 10.1 |
+| Publish | 23.8 | 24.2 | 24.2 | hamburg/0 | 573 | 0.0 | 0.0 |
+
+| Requests | Count | Median, s | 99th percentile, s |
+| --- | --- | --- | --- |
+| A job, from its first driver to its publishing | 62 | 5.016 | 18.906 |
+| A call to the ledger | 21,527 | 0.002 | 0.462 |
+
+| Share of the time | The first 21.8 s | The last 2.4 s |
+| --- | --- | --- |
+| Cores: in tasks | 14.3% | 5.3% |
+| Cores: in nodes, which send, fetch, hash and decide | 17.4% | 8.2% |
+| Cores: in all else: the ledger, planners, clients, other programs | 8.7% | 3.8% |
+| Cores: waiting for a disk | 0.7% | 0.1% |
+| Cores: idle | 58.7% | 82.4% |
+| Slots: idle, with no work ready at the site | 84.8% | 94.1% |
+| Links: nothing to send | 72.0% | 92.8% |
+| Links: sending at the pace | 26.0% | 6.5% |
+| Links: waiting for acknowledgements | 1.3% | 0.4% |
+
+**Why the last were last.** `mart_wrong_amounts` ended this night and the third. It joins `stg_payments` by `shipment`, and that table is divided by `card`, so it sent 12 and 14 MB. The chain ended 1 or 2 s before it.
+
+### What each job sends
+
+| MB after the last log | Seeds 418263, 790514, 236981 | What it needs |
+|---|---|---|
+| `stg_scans` | 5, 5, 6 | Its last hour is about 3, and goes to two homes |
+| `stg_payments` | 4, 3, 5 | Likewise, about 2 |
+| `fct_sensors` | 10, 8, 13 | One hour has many of the day's sensors. Its rows would be about 9 at each home |
+| `fct_journeys`, the `MERGE`, `mart_undelivered` | 0 | Nothing |
+| `gateways` | 10, 10, 10 | Its keys are in every hour, and it is given no copy. It would not grow with the data |
+| `customers_week` | 5, 4, 4 | It had been edited, or had run only once |
+| `mart_wrong_amounts`, or else `fct_card_days` and its mart | 12, 10, 14 | **Nothing, but an output is divided by only one key,** and these read `stg_payments` by two |
+| `cards_week` | 1, 1, 13 | 1. Why the third sent more was not traced |
+
+The needs are estimates from the sizes of the tables.
+
+### What stands in the way
+
+- **The head of the chain takes 12 to 16 s after the seal.** In the small form it waits for cores: over 5 s to be pinned and planned among all the night's jobs, and then for its maps, packs and unpacks. It was not traced in the full form.
+- **Each later step takes 2 or 3 s although it sends nothing.** Every group waits for an empty piece from six sites, and then for its pack, unpack, confirmation and two ledger writes.
+  On a link that another job filled, one confirmation took 2.0 s, and a write 1.4 s. Beginning on an unpublished input might save half of each step, and was not built.
+- **A second key.** A job could read a staging table's input from the other copy and repeat its filter, or the staging job could write both divisions.
+- **On 30 machines the cores bind,** and the links are 10% busy. Unpacking takes 1,000 of the tasks' 3,700 s, since each of a job's 290 groups fetches all of the 75 parts of its range: 2.4 times the copy.
+  Maps of copies take 1,300 s, and sort rows that are sorted already. A slice should be cut as finely as its readers are, or an unpack should fetch only its row groups.
+
+### The other targets
+
+| Target | Measured | |
+|---|---|---|
+| Default settings, 3 times as fast as cold | **2.5 times:** 49.6 s and 315 MB, against [123.2 s and 554 MB](warehouse.md#the-cold-night-at-c29452b6), which was not run again | Seed 681164, full form, 32 cores. Its 24 hours sent 1.75 times cold's bytes, and 2.35 times on the slowest link |
+| Copies at 100% new work, 2.5 times | No cold night was run beside it. Its jobs sent 77 MB, where their plain partial results and outputs have 169 | Seed 5101, [the small form as changed](moving-tables.md#what-it-gained). Five questions that group by the second sent 50 MB of that |
+| Fast links, at most 10% more bytes | **32% more:** 147 MB in 24 hours against 111, with default settings | The same, at `--scale 0.3 --speed 100 --earlier 2`. The cores were crowded, so there is no time |
+
+With default settings, `stg_payments` and `cold_chain` sent 37 and 31 MB, as when cold. In the small form the first got its series a night late, and the second's slices were given up, since a recipe cannot hold the keys of a small table that filters it.
+On fast links braid still took the links for scarcer than its cores. It had measured about 35 Mbps on links of 22 to 572, and it counts slots, of which there were seven for each core.
+A better rule would ask whether the job waited for its links at all.
