@@ -252,6 +252,7 @@ The needs are estimates from the sizes of the tables.
 | Default settings, 3 times as fast as cold | **2.5 times:** 49.6 s and 315 MB, against [123.2 s and 554 MB](warehouse.md#the-cold-night-at-c29452b6), which was not run again | Seed 681164, full form, 32 cores. Its 24 hours sent 1.75 times cold's bytes, and 2.35 times on the slowest link |
 | Copies at 100% new work, 2.5 times | No cold night was run beside it. Its jobs sent 77 MB, where their plain partial results and outputs have 169 | Seed 5101, [the small form as changed](moving-tables.md#what-it-gained). Five questions that group by the second sent 50 MB of that |
 | Fast links, at most 10% more bytes | **32% more:** 147 MB in 24 hours against 111, with default settings | The same, at `--scale 0.3 --speed 100 --earlier 2`. The cores were crowded, so there is no time |
+| Night 30 like night 3 | **Stopped after night 12.** Nights 3 and 12 sent 38 MB each. The nodes' peak memory rose every night, from 1.8 to 2.5 GB, and their disks from 0.3 to 0.6 GB. Neither was traced | Seed 7344 at `--scale 0.1 --lesser 2 --new 0`, with copies. These days last 4 s, so their nights are nearly cold, and no output was checked |
 
 With default settings, `stg_payments` and `cold_chain` sent 37 and 31 MB, as when cold. In the small form the first got its series a night late, and the second's slices were given up, since a recipe cannot hold the keys of a small table that filters it.
 On fast links braid still took the links for scarcer than its cores. It had measured about 35 Mbps on links of 22 to 572, and it counts slots, of which there were seven for each core.
