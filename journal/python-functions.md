@@ -24,12 +24,12 @@ Rule 4 already keeps two runs of a map apart. But braid had no function that var
 | An alias, `avg`, or `CASE f(x) WHEN` repeats a call | The same, at twice the CPU | That pass shares equal calls |
 | A semi-join filter, a threshold or a shared scan reads a flow twice | Keys of one run filter rows of another | The finished plan's calls are counted. If it has too many, it is made again with the values kept as a stage's output |
 | Sums of floats are left out of fingerprints | Two runs look alike | Not above a function that may vary |
-| A packed part is rebuilt by reducing again | The rebuilt part differs | Not if the reduce calls Python |
+| A packed part is rebuilt by reducing again | The rebuilt part differs | Not if the reduce calls Python, and never from a copy that Python maps |
 | `DELETE ... WHERE f(day)` deletes whole partitions; a MERGE's `ON` is joined twice | Too many rows go | Rows go one by one; that MERGE is refused |
 | A MERGE's one-join form repeats each condition for every column | **Found by hand, after the first landing:** 12,524 of 25,124 updated rows got another clause's NULL | Such a MERGE takes two joins |
 | Slices and shared maps | Yesterday's values of a function that reads the clock | Only with `DETERMINISTIC`. Spark assumes that by default, but braid cannot tell |
 
-Counting calls in the finished plan was chosen over teaching each rule, since a rule that is added later is covered too. `TestNoRuleRepeatsACallOfPython` runs every rule's example over tables whose numbers come from a function.
+Counting calls in the finished plan was chosen over teaching each rule, since a rule that is added later is covered too. `TestNoRuleRepeatsACallOfPython` runs every rule's example over tables whose numbers come from a function, and six of them fail without the count.
 A cache of values by their arguments was rejected unbuilt: it does not reach across stages, and would hash every row.
 
 The price is that a filter which calls Python is not pushed below a join. Pushing it once, as Spark does, would show it rows that the join drops, and braid promises that those cannot fail a query.
@@ -57,12 +57,28 @@ A call inside a `CASE` still gets only the rows of its branch.
 
 ## The targets
 
-The figures are still to be added.
+A scored rollup was to send at most 1.1 times its SQL twin's bytes. Its CPU was to be at most 1.5 times that of one Python process over the same batches, plus the scan, for which the twin's CPU stands.
+`bench/scored.py` ran three sites of one slot, with 60%, 30% and 10% of the rows, and checked each count of suspects against that process. The machine was crowded, at a load of 75 to 200, so the seconds are rough.
+
+| Function | Rows | CPU | One process | Twin | CPU ratio | Bytes ratio |
+|---|---|---|---|---|---|---|
+| 50 boosted trees | 10 M | 42.0 and 40.5 s | 32.8 and 30.4 s | 0.8 and 1.2 s | 1.25 and 1.28 | 0.96 |
+| Logistic regression | 40 M | 22.8 and 22.9 s | 8.9 and 9.2 s | 2.8 s | **1.95 and 1.91** | 0.94 |
+| Two calls of `pyarrow.compute` | 40 M | 15.7 and 15.3 s | 5.0 and 5.2 s | 2.9 and 3.1 s | **1.99 and 1.84** | 0.97 |
+| A lookup in a table of 500 MB | 20 M | 7.0 s | 1.2 s | 1.6 s | **2.47** | 1.00 |
+
+The last row is from a first run, in which the trees' ratio was 0.66, which can only be the load's doing, and the next two rows' were 2.04 and 2.03.
+
+**The bytes are met, and the CPU only by a model that costs milliseconds for a batch.** Cheaper functions miss for two reasons. Three processes import and load where the baseline has one.
+And in these runs each batch cost about 400 µs more than the baseline's, starts included, which is more than those functions cost themselves. The profile is flat, so the remedy is larger batches.
+
+The environment with the 500 MB table had 636 MB. Building it and copying it to three sites over 400 Mbps took 36 and 51 s. The first job then spent 25 and 36 s of CPU, over the three nodes, mostly to unpack it.
 
 ## Not done
 
 - **Larger batches.** They would spread both the 190 µs and a model's own cost for each call, which is most of scikit-learn's at 2,048 rows. A scalar function cannot see ahead, so this needs a table function that reads the rest of the query.
 - **Forking from a loaded interpreter,** which would spare each job its imports and share a model's pages between slots. Each fork would need a sandbox of its own.
+- No test has real nodes make and read slices of a deterministic function, or read a copy through one. Only the recipes are tested.
 - Idle interpreters are not counted against the memory of a task that calls no Python.
 - `TRY` cannot catch a function's error: DuckDB refuses it around a volatile function.
 - Within one job a function can carry a value from one call to another, which residency does not trace. Nor does it trace what a filter reveals.
