@@ -44,3 +44,6 @@ Shaping and the dark half hour are the network's part, so the rehearsal has neit
 
 A run costs its CPU time divided by how busy the cores are, however many machines share it. Nobody has measured the CPU time of a row of this workload on splits of real size.
 So a pilot on 30 machines of two cores, with as many rows for each core as the full run, is to answer: what does a unit of scale cost by day and by night, and so which scale and rates can 300 core-hours buy?
+
+The pilots cannot say whether leads, drivers, sites' logs and gateways keep up with 250 machines and 2,000 shippers. That takes the run itself.
+The simulator predicts 204 s, 54 GB on the links and 46,700 CPU seconds for it.
