@@ -67,4 +67,7 @@ With the rule for ties, for windows or for zeros taken out, a test fails. My fir
 - The twin reads whole parts, which overlap its group about twice over on 30 machines. [Smaller row groups](parquet-writer.md) did not help.
 - A rollup's reduce groups rows in DuckDB that a merge could fold. By its profile that would spare about a tenth of the reduce.
 - No group stays in memory from task to task, so a cold rollup that asks before sending gains only from the writer and the codec.
+  **Its target of 800 ns a row after the map is not met.** It took 2,510, and was not measured again. In `BenchmarkSteps` the sensors' reduce went from 1,365 ms to 964, and pack and unpack from 2,600 to 2,310. The combine did not change.
+- **`large-splits` misses its target of twice DuckDB's CPU.** At scale 0.33 it took 45.8 and 45.4 CPU seconds, or 3.0 and 2.7 times DuckDB's, and 47.0 or 2.9 times before. That gain is within the noise. Its maps were not changed.
+- Reads under deletion vectors and a load's conversion were not worked on.
 - A map asks DuckDB five questions of each Iceberg file. With files of a few hundred kB that is a quarter of its time.
