@@ -30,3 +30,4 @@ In the logs of three of those calls, each round took 0.5 to 1.9 s. One call was 
 So the site had been drained by then, and no call could say so. The first eight rounds read only the sites, the standings and the fence. Such a call for a site now takes five rounds in all.
 
 That seed also had a sort that outlasted its siege, which was not traced.
+This change has not yet been through those seeds.

@@ -29,3 +29,5 @@ The real drivers showed four things that a client of our own would not have:
 - JDBC's driver writes milliseconds into a timestamp of any unit, so 2027 became 1970 in silence. Parameters are now described in milliseconds.
 - It takes a `BigDecimal` only of the described scale, and DuckDB does not tell a parameter's. Nine places are stated.
 - It throws for any property that `GetSqlInfo` lacks, so the test calls every method of `DatabaseMetaData` that has no argument.
+
+Marking a prepared statement as an update brought [M2233](bugs/M2233.md) back, and its reproduction showed that: ADBC then sends it as an update, which has no place for warnings. So none is marked.

@@ -32,9 +32,10 @@ Each value is kept as the text that a cast to its column reads, and a chunk is o
 | Seconds | ADBC | psycopg | psycopg, `multi`, chunks of 1,000 | psycopg2 |
 |---|---|---|---|---|
 | First version | 11.2 | 39.7 | 57.3 | 31.2 |
-| Tokens and values read without regular expressions | | | | |
+| Tokens and values read without regular expressions | 10.0 | 13.8 | 30.9 | 11.7 |
 
 In the first version 63% of the node's time went to `sqltext.first`, which tried up to six regular expressions for each token. The new one agreed with it on a million random strings.
+ADBC gained little, since its time is in the 28 or so jobs that carry the chunks. Why `multi` is slowest was not profiled.
 
 ## What went wrong
 

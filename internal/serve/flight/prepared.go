@@ -97,12 +97,12 @@ func (h handle) bound(sql string, values []string) (string, error) {
 	})
 }
 
+// CreatePreparedStatement does not say which statements are updates. ADBC would then send those as such, and get no schema with their warnings.
 func (s *server) CreatePreparedStatement(ctx context.Context, req flightsql.ActionCreatePreparedStatementRequest) (made flightsql.ActionCreatePreparedStatementResult, err error) {
 	h, err := prepare(req.GetQuery())
 	if err != nil {
 		return made, err
 	}
-	made.IsUpdate = new(!isQuery(h.SQL))
 	if made.DatasetSchema, made.ParameterSchema, err = s.describe(ctx, h); err == nil {
 		made.Handle, err = json.Marshal(h)
 	}
