@@ -1089,9 +1089,14 @@ A fold needs a closed hour, or 128 loads that are three minutes old. Shorter lim
 | 83007 | 02ed7158 | `--heal` | No node started. The lab had begun to write a key that the check adds too |
 | 83008 | Main just after 495f81b8 | `--heal`, beside a run of CI, at a load average of 203 | **Failed:** 144 reports of `work_goes_on`, 9 of `nothing_starves`, 2 of `incomplete`, and one of a delete whose rival's client had given up. All 178 outputs were right. See below |
 | 83009 | Main just before 882c46fe | `folds`, `rejects`, `python`, `dark-loads` | **Failed:** a job waited for `braid forgo`, since a dark site had passed over a repeated lot beside a drop. That is documented, and the client now applies it. No row was wrong in 14 reads, 3 counts of rejected lines and 23 jobs with Python, under 30 faults. It skipped its later steps |
+| 83010 | 18d7595e | `--heal`, at a load average of 195 | **Failed:** 9 reports of `work_goes_on`, and one of `incomplete`. All 248 outputs were right, under 46 faults |
+| 83011 | 8134589f | `folds`, `rejects`, `dark-loads` | **No result.** It was stopped for lack of time after 41 faults and 1,033 lots, just before its last reads. The judge printed nothing in the 20 s that it was given |
 
 In 83008 a sort outlasted its siege, and 13 calls in a row to drain a site were killed or broke off. A `braid status` took 1.3 s at the median, and jobs went on finishing throughout.
 That fits [the earlier runs on crowded cores](last-recorded-check.md). Overload is not proved to be the only cause.
+
+In 83010 a site's drain took 41 s and its removal 48 s. The clients share the operator's 90 s, so eight gave up then, though 71 waits had succeeded meanwhile.
+**Both runs skipped their later steps, so no run of this code has had the power cut under large jobs, the surplus copies or the loss of a site.** Parts that are packed against slices were not aimed at either.
 
 ### The tests that were shaken
 

@@ -61,5 +61,6 @@ The shippers' readers now run `braid forgo` when a site says that it passed over
 | [cold-14.md](cold-14.md) | The last two rows are as strict. **The first is weaker.** Its excuse rests on braid's own verdict when the job runs alone. The stricter one, which also demands rows that fit on no node, was tried and does not hold for seed 50284. Three seeds are left with no excuse, and nothing shows that they still reach the placement by room |
 | `TestRowsThatLieTogetherStayAtHome`, not listed | Its keys are now text, so that it fails without its rule. Stricter |
 | [clients-14.md](clients-14.md) | By its table, and not by the diff: each refusal that became a feature has a successor on something that is still refused |
+| `TestEachCloudIsAskedAgainAfterOne503`, not listed | Its successor has the same three calls under five kinds of fault. Stricter |
 
 Another model read the two changes to `ledgertest`, the limit of 20 minutes and M2563's wait by their diffs, and found them as strict. Nobody has read this page's other changes second.
