@@ -1,7 +1,23 @@
 # Why the cold night had become slower
 
-**Conclusion.** The cause was one planner rule, the [colocated shuffle](joining-at-home.md), which made one join send four times its bytes. That is mended, and [the three changes to asking](whole-night.md) are back in.
-**The targets are still missed:** 1.4 times the speed of c29452b6, and small jobs' median of 4 s. The last two sections have what stands in the way.
+**Conclusion.** The extra bytes came from one planner rule, the [colocated shuffle](joining-at-home.md), which made one join send four times as much. That is mended, and [the three changes to asking](whole-night.md) are back in.
+The night is now **1.01, 1.10 and 1.05 times as fast** as at c29452b6, where the target is 1.4. **It still takes 6 to 18% more CPU, and small jobs wait 7 to 56% longer.** The last two sections have what stands in the way.
+
+## The real runs
+
+`bench/make.py backlog --scale 2`, in turns on 32 quiet cores, one run each, on three seeds that were not used before. Each cell is c29452b6 and then 8134589f, so it has all changes in between. All 1,200 answers were right.
+
+| Seed | The night, s | MB on the links | CPU, s | Small jobs' median, s | Their slowest, s | The busiest site's links were full |
+|---|---|---|---|---|---|---|
+| 630417 | 140.4; **138.5** | 1,552; 1,518 | 1,318; 1,400 | 11.5; 12.3 | 17.5; 20.9 | 93%; 93% |
+| 630418 | 226.1; **205.1** | 1,447; 1,391 | 1,390; 1,482 | 9.4; 13.1 | 16.2; 21.9 | 91%; 93% |
+| 630419 | 162.7; **155.4** | 1,436; 1,437 | 1,252; 1,480 | 9.0; 14.0 | 18.7; 24.0 | 88%; 89% |
+
+The head start has a price. `last-seen` and `card-jumps` now end with the rollup, at 138 to 199 s, where they ended at 65 to 101 s.
+The cause of the extra CPU was not found. Each job's cuts of the sites' logs are the first suspect (see the last section), but c29452b6 was not profiled beside them.
+
+The untuned scenarios were **not shown to be as fast as before.** Each pair ran at once on five crowded cores, with right answers: `drift-fading` (seed 79046) took 51.8 and then 64.0 s, `drift-one-way` (76826) 70.6 and 70.6, and `skew-star` (73683) 66.3 and 72.6.
+Run alone and unchecked, `drift-fading` took 44.2 and 46.6 s. The other three were not run.
 
 ## Finding it
 
