@@ -86,7 +86,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A cold night on 71 machines](cold-night-at-size.md): where the time goes; 3.6 times the limit at real rates, by a head of tiny maps and a tail of large combines, and 1.26 times when links bind
 - [Where the time goes in `warehouse`](warehouse-where-the-time-goes.md): 108 s when cold and 57 with copies; machines mostly wait for one chain of jobs
 - [A shorter chain in the warm night](warm-night.md): rounds of consensus, tiny sends behind large ones and two wrong guesses of the planner; why no job begins on unpublished input
-- [`warehouse` on separate machines](warehouse-at-size.md): the scripts, what differs from one machine, and the disks that a terabyte needs
+- [`warehouse` on separate machines](warehouse-at-size.md): two nights on 30 machines and where their time went; a day that failed on 250
 - [The night of 1 TB](terabyte-night.md): all answers right on 100 machines, in half the time and under half the CPU; fast links are still under half full
 - [The night of 3 TB](three-terabytes.md): time grew in proportion and CPU time faster; the six largest answers were not checked
 - [Fast links between separate machines](fast-links-apart.md): spare cores did not fill them, and plain TCP did better
@@ -216,7 +216,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [When slices are made](slices-waves.md): learning a job's next window, waves that halve, and a long window's first nights
 - [Making copies by key](copies-making.md): when rows are sent, which dates are held, how keys and families are chosen, and listing attached tables by day
 - [Work ahead](work-ahead.md): why the default night had few slices, yielding to the night, narrow listings, and a rival that hauls all day and wins
-- [Simulating the day](simulated-day.md): copies made by simulated jobs; 60 TB takes 100 minutes or more, beside a bound of 9 to 49
+- [Simulating the day](simulated-day.md): copies made by simulated jobs; 60 TB takes 25 to over 100 minutes, beside a bound of 8 to 44
 - [Reading copies by key](copies-reading.md): keys traced by lineage, names in the feed, columns that change, the planner's choices, and each one's gain
 - [Summing first](slices-sums-first.md): slices for jobs that join a small table, use their date or filter on wrong clocks; why no table's hash is in a recipe
 - [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed

@@ -1,7 +1,7 @@
 # Simulating the day before the night
 
-**Conclusion.** With copies, `warehouse` at 60 TB is predicted to take 100 minutes or more, and not ten. Its links' bound alone is 9 to 49 minutes, and its tasks need 25 minutes of all cores.
-The day keeps up: an hour's load is copied in 12 to 55 minutes.
+**Conclusion.** With copies, `warehouse` at 60 TB is predicted to take 36 minutes on the median seed, and not ten. Its links' bound alone is 8 to 44 minutes, and its tasks need 8 minutes of all cores.
+[The last section](#from-a-recording-on-separate-machines) has those runs. The ones before it are from an earlier and much smaller recording, which gave 100 minutes or more.
 
 ## How it is played
 
@@ -55,3 +55,20 @@ The bound is `bound.py`'s linear program. It counts the last load of each side t
 - **One chain.** `stg_scans` ends after 44 to 54 minutes, and the `MERGE` then runs into the outage. The recording is from before [deletion vectors](../docs/segments.md), so its `MERGE` rewrites its table. Record a run again before trusting these figures.
 - **Jobs that no copy serves** send all their bytes. Those that group by the second are taken to grow with the data, though they would not.
 - **Open:** seed 1 sent almost nothing from minute 135 to 140 and from 170 to 175, while jobs were running. A paused node returns at minute 140, and a wiped one at 175. I did not trace whether the jobs wait for those nodes, nor whether the model or braid is at fault.
+
+## From a recording on separate machines
+
+`recorded/warehouse.xz` is now [the second pilot](warehouse-at-size.md#the-pilot): 66 jobs over 23 GB, with deletion vectors and tasks of real size. The commands are as above, with the simulator of 2b55dc21 for seeds 1 and 2, and of 0f11a006 for the others.
+The gain over the table above comes from the product and from the better recording together, and was not taken apart.
+
+| Seed | The links' bound, min | The night, min | Over the bound | On the links, TB |
+|---|---|---|---|---|
+| 1 | 11.7 | 36 | 3.1 | 3.1 |
+| 2 | 8.1 | 30 | 3.7 | 2.7 |
+| 3 | 19.5 | 54 | 2.7 | 3.5 |
+| 4 | 44 | over 100; stopped | | |
+| 5 | 13.3 | 25 | 1.9 | 2.6 |
+
+The targets were ten minutes at the median, and twice the bound. **Only one seed's bound is under ten minutes,** so the night must send less, and not only send it better.
+In seed 2 the last jobs are `gateways`, `mart_wrong_amounts` and `mart_undelivered`, which no copy served in the recording. `fct_journeys` ends after 16 minutes.
+The simulator was 18% too hopeful for the recorded night itself.
