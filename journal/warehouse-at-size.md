@@ -1,7 +1,7 @@
 # `warehouse` on separate machines
 
 **Conclusion.** On 30 machines a warm night of 516 million rows took 199 s, and every answer was right. Its cores bound it, and its links were a tenth busy.
-**On 250 machines the day failed.** The largest site's lead collapsed under 800 shippers, so the warm night was never reached, and no cold night was played beside it. The cause is narrowed down, and not mended.
+**On 250 machines the day failed.** The largest site's lead collapsed under 800 shippers, so the warm night was never reached, and no cold night was played beside it. The cause is not known, the measuring script had a part in the overload, and nothing is mended.
 
 ## The question
 
@@ -178,7 +178,13 @@ The smaller tables took about 80 s on the two machines that I read. After over t
 
 ### Tracing the storm
 
-One question is left that 66 machines of one core can answer: who makes those connections? Sixty of them are one site, they play only the day, and the callers' goroutines are read during the storm.
+The question was who makes those connections, and 66 machines of one core seemed enough to ask it. Sixty were one site. They played only the day's loads, at `--scale 12`, on unshaped links and with no copies, and began ten minutes behind, so that 480 loaders ran without a pause. It cost 9 core-hours.
+
+**The storm did not come,** even with three busy loops beside the lead. The loads slowed, and about 30 commands failed, but the lead had no failed handshake. So the loaders alone do not cause it. It may need 100 nodes, files of real size, the copies' jobs, or callers from other sites. The run did show three things:
+
+- **The measuring script is part of the load.** `spread.py watch` took 37 to 65% of a core on nodes with many connections, and 27 to 34% on the large run's lead. Without it the site took 29 loads a second, and with it 19. The large run's collapse might not have come without it. Make it cheaper before the next run.
+- **Three machines set a site's rate.** The ledger's voter, the lead and a member of the site's log had no idle time, though braid's own process had under a third of the core on each. The profile's other six nodes were 19 to 42% idle, and most of the rest about 80%.
+- **A load waits for the ledger's voter.** On one of the profile's nodes, 21 goroutines were reading a table's history or another load's list of files from the ledger, or were waiting their turn to. That fits the second wall.
 
 ### The first night, which did finish
 
