@@ -257,3 +257,22 @@ The needs are estimates from the sizes of the tables.
 With default settings, `stg_payments` and `cold_chain` sent 37 and 31 MB, as when cold. In the small form the first got its series a night late, and the second's slices were given up, since a recipe cannot hold the keys of a small table that filters it.
 On fast links braid still took the links for scarcer than its cores. It had measured about 35 Mbps on links of 22 to 572, and it counts slots, of which there were seven for each core.
 A better rule would ask whether the job waited for its links at all.
+
+## Fresh seeds, in turns: c97cd98b
+
+**The gain above did not carry over to fresh seeds.** These nights were 2.8, 4.3 and 2.1 times as fast as cold, which is no better than 9978eb9e was on its own seeds. [The manual](../docs/performance.md#a-night-that-recurs) has the figures.
+All 428 outputs of each commit were right. There were no logs, and 9978eb9e was not run on these seeds, so it is not known how much is due to the seeds, the host or the last changes.
+
+| Seed | Cold, s | With copies, s | `stg_scans` | The `MERGE` | `mart_undelivered` | `stg_payments`; its MB | What ended the night | The cores' wait for their host, s: cold; copies |
+|---|---|---|---|---|---|---|---|---|
+| 190376 | 106.9 | 37.6 | 21 | 26 | 32 | 25; 8 | `mart_wrong_amounts`, with 17 MB | 1,129; 404 |
+| 866064 | 116.3 | 27.3 | 18 | 25 | 27 | 16; 3 | The same, with 13 MB | 213; 383 |
+| 353527 | 117.8 | 56.8 | 30 | 35 | 37 | 46; 9 | `fct_card_days` and its marts, with 12 MB | 182; 13 |
+
+The `MERGE` and its mart again sent under half a megabyte each. The chain behind `stg_payments` now ends every night.
+
+**Open: the third seed put 63 MB on its slowest link,** which is 8.9 times cold's, and its staging jobs were slow on a quiet host. My guess is that some ranges had their two homes at the ends of that link.
+The choice of homes changed late (2b55dc21), so run this seed with and without that commit first.
+
+The cold runs had `--hour-s 12` to save time. Their loads fell behind, so their last seals took 19.5, 7.6 and 4.8 s where about 4 is usual, and their loads and midday queries cannot be compared.
+With 4 s the ratios would be about 2.4, 4.1 and 2.1.
