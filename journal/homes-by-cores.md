@@ -30,3 +30,5 @@ A fixed cap of 1.25 times the fair share was rejected, since it would hurt where
 ## What is left
 
 A copy has at most 21 ranges, so a site with 3% of the cores has one or two of the 42 homes, or 0.8 or 1.6 times its share. Homes also take no account of disks: a site whose disks are small for its cores still shrinks every copy, and `braid doctor` names it.
+
+**It may have a cost that I did not measure.** On one later seed of `warehouse` (353527) the slowest link carried 8.9 times a cold day's bytes, where earlier seeds had at most 2.0. More keys at the large sites would do that if the link between them is the slowest. Play that seed with and without this change.
