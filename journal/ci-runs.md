@@ -217,3 +217,13 @@ That is from the log and the code. The test's tries now pause. **The product is 
 In the same run M2205 showed [its short answer](bugs/M2205.md) again. It is now listed as open, and as a race.
 M2268 broke there too. Its replacement had sent its commit before the script could pause it, so it rightly came first, and the script's next load offered a replaced file again. That load now has its own folder.
 The assertion is the same, but a run in that order proves less. Nobody else has checked the change.
+
+## The runs that brought in Python functions and bad lines
+
+CI had refused 2bac064f, since `TestManyFailedCommandsOweNothingOnceEachHasBeenRepeated` passed its two minutes under the race detector. Each change rewrote a loader's whole debt, which is [now stored in pages](ingest-at-its-limits.md).
+
+| Commit | Beside | Result |
+|---|---|---|
+| 8177f54b | Eight developers' work | Stopped after 32 minutes, since the code had moved on. Two tests of `cmd/braid` failed, in which a load went on without a bad partition and forgot that debt. 2103469b had mended that meanwhile |
+| bbcd6652 | The same | The reproductions alone, stopped after about 570. M2233 showed again, since a prepared Flight write lost its warning. Mended in c97cd98b |
+| c97cd98b | Light work on two cores | **The whole of CI passed,** in 60 minutes, with 706 tests |
