@@ -38,6 +38,8 @@ SAMPLE_S, PROFILE_S = 2, 20
 DIGEST_FROM_S = 10  # before the night, so that running totals have a first value
 FAULTS = ("kill", "pause", "wipe")
 SERIES = re.compile(r"^(?:braid_(?=store|task)|process_(?=cpu|resident_memory|start))(\S+) (\S+)$", re.M)
+# It is anchored, since a search from every character of `ss`'s long lines would take a large share of the machine that it measures.
+CONNECTION = re.compile(r"^\d+ +\d+ +(\S+) +(\S+) .*?bytes_acked:(\d+)", re.M)
 # One link changes at a time, so that a slow shaper can keep up.
 SWING_GAP_S, SWINGS = 3, 42
 
@@ -200,7 +202,7 @@ def load(args):
 def acknowledged():
     """The bytes that each open connection has delivered, by its two ends."""
     listing = subprocess.run(["ss", "-tinHO", "state", "established"], capture_output=True, text=True).stdout
-    return {(own, peer): int(count) for own, peer, count in re.findall(r"(\S+:\d+) +(\S+:\d+) .*?bytes_acked:(\d+)", listing)}
+    return {(own, peer): int(count) for own, peer, count in CONNECTION.findall(listing)}
 
 
 def kernel_counts():
@@ -231,8 +233,9 @@ def watch(args):
             if own != peer:
                 sent[by_address.get(peer, "clients")] += max(0, count - before.get(ends, 0))
         before = now
-        print(json.dumps({"t": round(time.time() - args.start, 2), "host": args.host, "site": sites[args.host], "sent": sent, "kernel": kernel_counts(),
-                          "disk": shutil.disk_usage(args.work).used, "nodes": {name: node.metrics() for name, node in nodes.items()}}), flush=True)
+        print(json.dumps({"t": round(time.time() - args.start, 2), "host": args.host, "site": sites[args.host], "sent": sent, "connections": len(now),
+                          "kernel": kernel_counts(), "disk": shutil.disk_usage(args.work).used,
+                          "nodes": {name: node.metrics() for name, node in nodes.items()}}), flush=True)
 
 
 def digest(args):

@@ -30,6 +30,7 @@ import sql
 PORT = 7399
 PATIENCE_S = 1800
 POLL_S = .2
+ASKED_A_SECOND = 100
 CHECKS_AT_ONCE = 4
 # A cut keeps a row group in memory for each machine, and this many rows in all.
 BUFFERED_ROWS = 4_000_000
@@ -84,7 +85,7 @@ class Machine:
         [(count, hashes)] = self.run(f"{tables} SELECT count(*), coalesce(sum(hash({cells})), 0)::VARCHAR FROM ({rows})")
         return [int(count), int(hashes)]
 
-    def fetch(self, host: str, name: str, take: Callable[[IO[bytes]], object] = lambda body: None) -> None:
+    def fetch(self, host: str, name: str, take: Callable[[IO[bytes]], object] = lambda body: None, poll_s: float = POLL_S) -> None:
         """Waits for a file of another machine's outbox."""
         deadline = time.time() + PATIENCE_S
         while True:
@@ -95,7 +96,7 @@ class Machine:
             except (OSError, tarfile.TarError) as error:
                 if time.time() > deadline:
                     raise SystemExit(f"{host} has not offered its {name}: {error}; run `serve` and this step there") from error
-                time.sleep(POLL_S)
+                time.sleep(poll_s)
 
     def exchange(self, name: str, files: Files) -> None:
         """Each machine finds its files in WORK/name. They are deleted here."""
@@ -114,8 +115,10 @@ class Machine:
                     path.parent.mkdir(parents=True, exist_ok=True)
                     archive.makefile(member, path)
 
+        # All machines end up asking the slowest one, and must not slow it further.
+        poll_s = max(POLL_S, len(self.hosts) / ASKED_A_SECOND)
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda host: self.fetch(host, f"{name}-{self.number}.tar", unpack), self.hosts[self.number:] + self.hosts[:self.number]))
+            list(pool.map(lambda host: self.fetch(host, f"{name}-{self.number}.tar", unpack, poll_s), self.hosts[self.number:] + self.hosts[:self.number]))
         # Every machine has offered these, so every one has gathered the earlier ones.
         for path in set(self.outbox.glob("*.tar")) - set(self.outbox.glob(f"{name}-*")):
             path.unlink()

@@ -4,6 +4,7 @@
   generate DIR HOST WORK               write this machine's files into WORK/tables
   prepare DIR HOST WORK [POLICY...]    on one machine: make and declare the tables, and set the policy
   day DIR HOST WORK NIGHT DAWN         load each file at its time. A site's first machine then seals the day
+  at-once DIR HOST WORK NIGHT DAWN     like `day`, but load each table's files with one command, at dawn
   night DIR HOST WORK NIGHT DAWN       on one machine: submit the jobs when the last log is due, and print how they ended
 """
 import argparse
@@ -90,6 +91,12 @@ class Shipper:
         with ThreadPoolExecutor(len(RAW)) as pool:
             list(pool.map(lambda table: self.deliver(table, night, dawn), RAW))
 
+    def at_once(self, night: int, dawn: float) -> None:
+        ships = [ship for ship in self.plan["ships"] if ship["night"] == night and not ship["resent"]]
+        self.plan["ships"] = [{"night": night, "at": 0, "table": table, "lane": 0, "resent": False,
+                               "files": [file for ship in ships if ship["table"] == table for file in ship["files"]]} for table in RAW]
+        self.day(night, dawn)
+
     def night(self, night: int, dawn: float) -> None:
         """The jobs wait for the seals, so the last loads count toward the night. A statement has no name, so its file has that of its table."""
         day, folder = self.plan["days"][str(night)], self.m.root / f"nights/{night}"
@@ -106,7 +113,7 @@ class Shipper:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("verb", choices=["generate", "prepare", "day", "night"])
+    parser.add_argument("verb", choices=["generate", "prepare", "day", "at-once", "night"])
     parser.add_argument("dir", type=Path)
     parser.add_argument("host")
     parser.add_argument("work", type=Path)
@@ -119,7 +126,7 @@ def main() -> None:
         shipper.prepare(args.rest)
     else:
         night, dawn = map(int, args.rest)
-        (shipper.day if args.verb == "day" else shipper.night)(night, dawn)
+        {"day": shipper.day, "at-once": shipper.at_once, "night": shipper.night}[args.verb](night, dawn)
 
 
 if __name__ == "__main__":
