@@ -26,6 +26,7 @@ type query struct {
 	manifest         *piece.Manifest
 	published        map[piece.Hash]bool // its files
 	makes            *slice              // if it is a slice's job
+	chain            int                 // as in piece.Rank
 	then             []func()            // are called once it has ended
 }
 

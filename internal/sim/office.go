@@ -227,6 +227,7 @@ func (a *attempt) start(pins []tabledb.Pin, recall bool) {
 		Allowance: piece.Allowance{Own: j.Limits},
 		Holders:   map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User, Turn: epoch.Add(a.now).UnixMilli()},
 	}
+	c.Rank.Chain = a.query.chain
 	if a.pace.solve > 0 {
 		c.SolvesApartAbove = 1
 	}

@@ -183,7 +183,7 @@ func (w *world) build(s Night) profiled {
 func (k profiled) schedule(s Night, beginsIn time.Duration) []*query {
 	jobs := make([]*query, len(s.Jobs))
 	for i, j := range s.Jobs {
-		q := &query{submitted: k.now + beginsIn + j.At}
+		q := &query{submitted: k.now + beginsIn + j.At, chain: k.chainBehind(j.Name, s.Jobs)}
 		jobs[i], q.then = q, []func(){func() { k.keepOutput(q) }}
 		k.after(beginsIn+j.At, func() {
 			spec := ledger.Spec{Name: j.Name, User: j.User, Priority: j.Priority, Placement: s.Placement, Tables: k.Reads(j.Name)}
@@ -198,6 +198,18 @@ func (k profiled) schedule(s Night, beginsIn time.Duration) []*query {
 		k.after(beginsIn+e.At, func() { k.happen(s.Scenario, e) })
 	}
 	return jobs
+}
+
+// chainBehind is the length of the longest chain of jobs that wait for one's output.
+func (k profiled) chainBehind(writer string, jobs []scenario.Job) (length int) {
+	for table, name := range k.Day.Writers {
+		for _, j := range jobs {
+			if name == writer && slices.Contains(k.Reads(j.Name), table) {
+				length = max(length, 1+k.chainBehind(j.Name, jobs))
+			}
+		}
+	}
+	return length
 }
 
 // submitWhenWritten holds a job back until the jobs whose outputs it reads have ended.

@@ -46,7 +46,7 @@ The room goes in a field that reports already had, so the protocol is unchanged.
 
 ## The test
 
-`TestAJobIsPlacedByRoomBeforeItIsSaidNotToFit` plays those four seeds, which all failed without the fix, and the transcript `job/testdata/full-disks` tells the last try.
+`TestAJobIsPlacedByRoomBeforeItIsSaidNotToFit` builds a cluster on which only this fix lets a job finish, `TestJobsThatOnceDidNotFitFinish` plays those four seeds, which all failed without it, and the transcript `job/testdata/full-disks` tells the last try.
 The reproduction is now `TestJobsThatEachFitAloneAllFinish`, which `make reproduce` plays ([the change](../changed-tests/third-fit.md)).
 
 ## Attempts to break the first mend

@@ -46,10 +46,15 @@ func chainLengths(open []*ledger.Job) map[tabledb.JobID]int {
 	for _, j := range open {
 		users[j.ID] = j.User
 	}
+	later := laterUses{}
 	for _, j := range open {
 		needs := slices.Collect(maps.Values(j.Inputs))
 		if j.Deferral != nil {
 			needs = append(needs, j.Deferral.Needs()...)
+			if behind := later.chainBehind(j); behind > lengths[j.ID] {
+				lengths[j.ID] = behind
+			}
+			later.add(j, lengths[j.ID]+1)
 		}
 		for _, id := range needs {
 			if user, isOpen := users[id]; isOpen && user == j.User {
@@ -58,4 +63,30 @@ func chainLengths(open []*ledger.Job) map[tabledb.JobID]int {
 		}
 	}
 	return lengths
+}
+
+// laterUses has the longest chain that begins with a job which reads a table, or which writes it. Such a job
+// waits for earlier ones without naming them, as in a backfill of many days (ledger.Job.ConflictsWith).
+type laterUses map[tableUse]int
+
+type tableUse struct {
+	user, table string
+	writes      bool
+}
+
+func (l laterUses) add(j *ledger.Job, length int) {
+	for i, table := range slices.Concat(j.Deferral.Writes, j.Deferral.Reads) {
+		use := tableUse{j.User, table, i < len(j.Deferral.Writes)}
+		l[use] = max(l[use], length)
+	}
+}
+
+func (l laterUses) chainBehind(j *ledger.Job) (length int) {
+	for _, table := range j.Deferral.Writes {
+		length = max(length, l[tableUse{j.User, table, true}], l[tableUse{j.User, table, false}])
+	}
+	for _, table := range j.Deferral.Reads {
+		length = max(length, l[tableUse{j.User, table, true}])
+	}
+	return length
 }

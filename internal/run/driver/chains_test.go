@@ -21,7 +21,12 @@ func TestAJobRanksByTheLongestChainOfItsUsersJobsThatWaitForIt(t *testing.T) {
 	add("merge", after("facts"))
 	add("mart", after("merge", "report"))
 	add("stranger", ledger.Spec{User: "bo", Inputs: map[string]tabledb.JobID{"a": "alone"}})
-	want := map[tabledb.JobID]int{"staging": 3, "facts": 2, "merge": 1, "report": 1}
+	add("monday", ledger.Spec{Deferral: &ledger.Deferral{Writes: []string{"totals"}}})
+	add("chart", ledger.Spec{Deferral: &ledger.Deferral{Reads: []string{"totals"}}})
+	add("list", ledger.Spec{Deferral: &ledger.Deferral{Reads: []string{"totals"}}})
+	add("tuesday", ledger.Spec{Deferral: &ledger.Deferral{Writes: []string{"totals"}}})
+	add("bo's day", ledger.Spec{User: "bo", Deferral: &ledger.Deferral{Writes: []string{"totals"}}})
+	want := map[tabledb.JobID]int{"staging": 3, "facts": 2, "merge": 1, "report": 1, "monday": 2, "chart": 1, "list": 1}
 	if got := chainLengths(open); !maps.Equal(got, want) {
 		t.Errorf("the chains have the lengths %v, and not %v", got, want)
 	}

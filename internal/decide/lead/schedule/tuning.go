@@ -12,7 +12,7 @@ import (
 
 // Sharing slots.
 const (
-	// linksShare of a user's slots is for large jobs, to keep the links full (night-order.md).
+	// linksShare of a user's slots is for jobs that others wait for (chains-first.md), and then for large jobs, to keep the links full (night-order.md).
 	linksShare = 2.0 / 3
 	// briefShare of them goes before that, to brief jobs, once large ones have queued longSpell of work for each slot (small-jobs-at-size.md).
 	briefShare = 0.9

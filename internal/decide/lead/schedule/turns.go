@@ -22,6 +22,9 @@ func (a *job) isBrief() bool { return a.Rank().Work <= piece.LongWork && !a.isSt
 // wantsLinks reports whether the job can keep links busy.
 func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
 
+// isAwaited reports whether other jobs wait for this one to end.
+func (a *job) isAwaited() bool { return a.Rank().Chain > 0 && !a.isStalled() }
+
 // isOverdue reports whether a short job has been passed over for too long. At a site whose slots are
 // always full, a stream of still shorter jobs would otherwise hold it up until it was the oldest of all.
 // Such jobs have a quota, and no more: in a burst all are overdue, and if they all took turns, all would end late.
@@ -168,6 +171,9 @@ func (p *pool) turns() (turns []turn) {
 // turnsAmong orders jobs that are equally urgent. Overdue jobs have their quota first, the oldest first. The links' quota goes to the largest job that they need.
 // Every lead sees the same ranks, so all work on the same one. Overtaken jobs have a quota next, the oldest first, and the rest goes by rank.
 //
+// A job that others wait for has the links' quota before all but the overdue ones, the longest chain first. The jobs behind it cannot
+// begin until it ends, and would otherwise run one after another on an idle cluster (journal/chains-first.md).
+//
 // What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
 // So in a long spell of large work they have a quota that goes first. In a short one they lose little by waiting, and the links would lose much.
 // A job whose bytes will take longer than all that work keeps a smaller quota even then, since the night ends when they have crossed.
@@ -178,6 +184,11 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	overdue, overtaken := oldestFirst(peers, (*job).isOverdue), oldestFirst(peers, (*job).isOvertaken)
 	for _, a := range overdue {
 		turns = append(turns, turn{job: a, quota: &p.forOverdue})
+	}
+	for _, a := range peers {
+		if a.isAwaited() {
+			turns = append(turns, turn{job: a, quota: &p.forLinks})
+		}
 	}
 	for _, a := range peers {
 		if p.inLongSpell && a.endsLast {

@@ -235,6 +235,17 @@ func TestBriefJobsGoFirstInALongSpellOfLargeWork(t *testing.T) {
 	r.expect(t, map[piece.Owner]float64{"brief": 0.9, "large": 0.1})
 }
 
+func TestTheHeadOfTheLongestChainGoesBeforeLargerAndBrieferJobs(t *testing.T) {
+	for _, other := range []piece.Rank{{Work: 31}, {Work: piece.LongWork}, {Work: 31, Chain: 2}} {
+		r := newRace(18)
+		r.enter("other", other, time.Second)
+		r.enter("head", piece.Rank{Work: 29, Seq: 2, Chain: 3}, time.Second)
+		if got := r.shares(); got["head"] < 0.64 || got["other"] == 0 {
+			t.Errorf("beside a job of rank %+v, the shares are %v", other, got)
+		}
+	}
+}
+
 func TestAJobBeginsWithProbesFromAllOverItsShare(t *testing.T) {
 	r := newRace(14)
 	r.enter("large", piece.Rank{Work: 28, Seq: 1}, time.Hour)
