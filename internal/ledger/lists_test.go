@@ -205,7 +205,7 @@ func TestALostListIsNeverAnEmptyOne(t *testing.T) {
 	_, files, _ := f.Lists().Stored(f.ctx, load)
 	fate := ok(f.Fate(f.ctx, load.ID))
 	f.same([]any{len(files), load.Splits.Files, fate.Keeps(files[0].Hash), fate.Keeps(files[1].Hash), len(fate.Files)}, []any{2, 2, true, true, splitlist.PageSplits + 3})
-	page, index := ok(f.disks.At("a").Get(f.ctx, files[0], "a")), ok(f.disks.At("a").Get(f.ctx, files[1], "a"))
+	page, index := ok(f.disks.At("a").Get(f.ctx, "", files[0], "a")), ok(f.disks.At("a").Get(f.ctx, "", files[1], "a"))
 
 	f.disks.Erase("a")
 	f.is(errOf(f.Splits(f.ctx, load)), tabledb.ErrListLost)

@@ -136,12 +136,12 @@ func (l *Ledger) fetchManifest(ctx context.Context, c catalog) (m *piece.Manifes
 	var data []byte
 	sites := l.nearestFirst(c.Sets[c.SetOf[len(c.SetOf)-1]].Sites)
 	for _, site := range sites {
-		if data, err = l.Files.Get(ctx, c.File, site); err == nil {
+		if data, err = l.Files.Get(ctx, "", c.File, site); err == nil {
 			break
 		}
 	}
 	if err != nil {
-		data, err = l.Files.GetAnywhere(ctx, c.File, l.Self.Node().Site())
+		data, err = l.Files.GetAnywhere(ctx, "", c.File, l.Self.Node().Site())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; it was stored at %v (%v)", ErrManifestUnread, sites, err)

@@ -133,7 +133,7 @@ func (l *Ledger) copyLists(ctx context.Context, from tabledb.Load, to piece.Owne
 		return draft, err
 	}
 	if _, err := tabledb.InParallel(ctx, lists, func(ctx context.Context, file piece.File) (none struct{}, err error) {
-		data, err := l.Files.Get(ctx, file, from.Site)
+		data, err := l.Files.Get(ctx, from.ID, file, from.Site)
 		if err != nil {
 			return none, err
 		}

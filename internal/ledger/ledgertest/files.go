@@ -61,7 +61,7 @@ func (f siteFiles) Put(_ context.Context, _ piece.Owner, data []byte) error {
 }
 
 func (f siteFiles) Mirror(ctx context.Context, owner piece.Owner, file piece.File) error {
-	data, err := f.Get(ctx, file, f.site)
+	data, err := f.Get(ctx, owner, file, f.site)
 	if err != nil {
 		return err
 	}
@@ -75,13 +75,13 @@ func (f siteFiles) PutManifest(ctx context.Context, attempt piece.Owner, data []
 	return piece.Node(site + "/0"), f.At(site).Put(ctx, attempt, data)
 }
 
-func (f siteFiles) Get(_ context.Context, file piece.File, site piece.Site) ([]byte, error) {
+func (f siteFiles) Get(_ context.Context, _ piece.Owner, file piece.File, site piece.Site) ([]byte, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.find(file, site)
 }
 
-func (f siteFiles) GetAnywhere(_ context.Context, file piece.File, _ piece.Site) ([]byte, error) {
+func (f siteFiles) GetAnywhere(_ context.Context, _ piece.Owner, file piece.File, _ piece.Site) ([]byte, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.find(file, slices.Collect(maps.Keys(f.files))...)

@@ -18,6 +18,8 @@ const (
 	busyLoads = 20
 	// promptly is two writes over slow links: one that was under way, and the next.
 	promptly = 3 * time.Second
+	// lookAfter is the pause between two reads by a node whose loads wait for that.
+	lookAfter = 10 * time.Millisecond
 )
 
 // IsBusy goes by the loads that the log still has.
@@ -63,8 +65,8 @@ func (p *Publisher) AwaitDue(ctx context.Context, table string) {
 	if err != nil || !s.IsDue(now) || p.isStuck(table, s) {
 		return
 	}
-	for ctxtime.Sleep(ctx, 5*time.Millisecond) {
-		if s.Table, err = p.ledger.Table(ctx, table, 0); err != nil {
+	for {
+		if s.Table, err = p.nextLook(ctx, table); err != nil {
 			break
 		}
 		if s.Grant = s.Table.Grants.Of(s.Grant.Site); len(s.Unpublished()) == 0 && !s.HasNews() {
@@ -72,6 +74,22 @@ func (p *Publisher) AwaitDue(ctx context.Context, table string) {
 		}
 	}
 	p.stuck.Store(table, s.Grant.Published)
+}
+
+// nextLook reads the table a moment from now, once for all of the node's loads that wait. At the top of an hour, hundreds may.
+func (p *Publisher) nextLook(ctx context.Context, table string) (tabledb.History, error) {
+	look := p.looks.DoChan(table, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), promptly)
+		defer cancel()
+		ctxtime.Sleep(ctx, lookAfter)
+		return p.ledger.Table(ctx, table, 0)
+	})
+	select {
+	case <-ctx.Done():
+		return tabledb.History{}, ctx.Err()
+	case seen := <-look:
+		return seen.Val.(tabledb.History), seen.Err
+	}
 }
 
 // isStuck reports whether nothing has been published since this node last waited in vain.

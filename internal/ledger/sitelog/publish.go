@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/singleflight"
+
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
@@ -30,6 +32,7 @@ type Publisher struct {
 	turns sync.Map
 	// stuck has, by table, the published position at which AwaitDue last gave up.
 	stuck sync.Map
+	looks singleflight.Group
 }
 
 func newPublisher(l *Log) *Publisher {
@@ -141,7 +144,7 @@ func (p *Publisher) mirror(ctx context.Context, load tabledb.Load) (none struct{
 	if !isFile {
 		return none, nil
 	}
-	if _, err := p.log.Ledger.Files.Get(ctx, file, load.Site); errors.Is(err, tabledb.ErrListLost) {
+	if _, err := p.log.Ledger.Files.Get(ctx, load.ID, file, load.Site); errors.Is(err, tabledb.ErrListLost) {
 		return none, nil // it must not hold up the loads after it
 	}
 	if err := p.log.Ledger.Files.Mirror(ctx, load.ID, file); err != nil {

@@ -150,8 +150,9 @@ func (o Offer) inventoryOf(ctx context.Context, l *Ledger, loads []Load, site pi
 	loads = Except(loads, func(load Load) bool {
 		return o.sieve.passesOver(l, &load) || !load.knownAt(site) || load.IsAttached() || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return matters(p.Name) })
 	})
+	sourceReader{l}.readShort(ctx, loads)
 	lists, err := InParallel(ctx, loads, func(ctx context.Context, load Load) ([]Source, error) {
-		sources, _ := o.sieve.sourcesOf(ctx, l, load)
+		sources, _ := o.sieve.sourcesOf(ctx, l, load, false)
 		return sources, ctx.Err()
 	})
 	all := inventory{}

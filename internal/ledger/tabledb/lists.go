@@ -32,8 +32,9 @@ type Files interface {
 	PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) (piece.Node, error)
 	// Get reads a file at a site. GetAnywhere tries this site, then that one, then the rest. They give
 	// ErrListLost if no live node there has a sound copy. Do not change what they return.
-	Get(ctx context.Context, file piece.File, site piece.Site) ([]byte, error)
-	GetAnywhere(ctx context.Context, file piece.File, site piece.Site) ([]byte, error)
+	// The owner only says where to look first, and is empty for a file that Put did not store.
+	Get(ctx context.Context, owner piece.Owner, file piece.File, site piece.Site) ([]byte, error)
+	GetAnywhere(ctx context.Context, owner piece.Owner, file piece.File, site piece.Site) ([]byte, error)
 }
 
 // ErrListLost means that no live node has a file of one of a load's lists. Nodes that are down may bring it back.
@@ -165,7 +166,7 @@ func readList[T any](ctx context.Context, l *Ledger, load Load, file piece.File,
 	if err := checkMayRead(ctx, l, load); err != nil {
 		return decoded, &ListError{load.ID, file, err}
 	}
-	data, err := l.Files.Get(ctx, file, load.Site)
+	data, err := l.Files.Get(ctx, load.ID, file, load.Site)
 	if err == nil {
 		decoded, err = decode(data)
 	}
@@ -235,6 +236,28 @@ func (ls Lists) withStats(ctx context.Context, load Load, s splitlist.Section, c
 		splits, err = decode(nil)
 	}
 	return load.own(splits), err
+}
+
+// StoredFiles are what Stored gives for one load.
+type StoredFiles struct {
+	Splits []piece.Split
+	Lists  []piece.File
+	// IsLost says that its list is.
+	IsLost bool
+}
+
+// storedAtOnce lists are read side by side. Where the lead must be asked for them, it asks its nodes for all in one question.
+const storedAtOnce = 32
+
+// AllStored is Stored for many loads. It stops at any error but ErrListLost.
+func (ls Lists) AllStored(ctx context.Context, loads []Load) ([]StoredFiles, error) {
+	return inParallelBy(ctx, storedAtOnce, loads, func(ctx context.Context, load Load) (StoredFiles, error) {
+		splits, lists, err := ls.Stored(ctx, load)
+		if errors.Is(err, ErrListLost) {
+			return StoredFiles{IsLost: true}, nil
+		}
+		return StoredFiles{Splits: splits, Lists: lists}, err
+	})
 }
 
 // Stored lists the files that a load's site must hold for jobs to read it: its splits, less those

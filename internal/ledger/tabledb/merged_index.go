@@ -1,6 +1,6 @@
 package tabledb
 
-// This file finds, in a batch or a fold, the few files that resemble offered ones. It does for them what partition_index.go does for small loads.
+// This file finds, in a batch, a fold or a large load, the few files that resemble offered ones. It does for them what partition_index.go does for small loads.
 //
 // Their records cannot have a hash for each file. So a node reads each one's list once, and remembers 20 bytes for each file, and 50 more once
 // a file is offered for its partition. It reads the list again only if one of those hashes is offered.
@@ -11,15 +11,9 @@ import (
 	"slices"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 )
-
-// decodedFiles bounds the merged loads' sources that a node keeps decoded, at some 400 bytes each. A loader that
-// offers its whole folder every time needs those of all its files.
-const decodedFiles = 200_000
 
 // A sieve has the low halves of the hashes by which an offer's files and their other versions find each other. Lists may be sifted side by side.
 type sieve struct {
@@ -31,7 +25,7 @@ type sieve struct {
 	offered partition.Set
 }
 
-// appendMarks leaves out RealFolder, which every file of a shipper has. Beside says that the file is in one of an offer's partitions.
+// appendMarks leaves out the folder, which every file of a shipper has. Beside says that the file is in one of an offer's partitions.
 // Elsewhere its name and most of its rows mean nothing (comparison.index, indexRows), and a shipper may use the same names every hour.
 func (s Source) appendMarks(marks []uint32, beside bool) []uint32 {
 	f := s.Fingerprint
@@ -39,7 +33,7 @@ func (s Source) appendMarks(marks []uint32, beside bool) []uint32 {
 	if beside {
 		hashes = s.signs()
 	}
-	for _, hash := range append(hashes, f.Folder) {
+	for _, hash := range hashes {
 		if hash != 0 {
 			marks = append(marks, uint32(hash))
 		}
@@ -52,8 +46,8 @@ func sieveOf(offer Offer) *sieve {
 	if len(offer.Replace) > 0 {
 		return nil
 	}
-	s := &sieve{most: mostCandidates + len(offer.Present) + len(offer.Sources), offered: offer.partitions()}
-	hashes := slices.Clone(offer.Present)
+	s := &sieve{most: mostCandidates + len(offer.shared) + len(offer.Sources), offered: offer.partitions()}
+	hashes := slices.Clone(offer.shared)
 	for _, source := range offer.Sources {
 		s.marks, hashes = source.appendMarks(s.marks, true), append(hashes, source.Fingerprint.Narrower...)
 	}
@@ -111,7 +105,7 @@ func (s *sieve) sift(load Load, sources []Source) (kept []Source) {
 
 // passesOver reports, without reading anything, whether a load surely has no file for the sieve.
 func (s *sieve) passesOver(l *Ledger, load *Load) bool {
-	if s == nil || load.Members == 0 {
+	if s == nil || load.Members == 0 && len(load.FileMarks) > 0 {
 		return false
 	}
 	marks, known := l.MirrorOf(TableOfLoad(load.ID)).contents.marksOf(load.ID, s.isBeside(load))
@@ -132,7 +126,9 @@ func (k *knownContents) noteMarks(load piece.Owner, sources []Source, beside boo
 		return marks
 	}
 	for _, source := range sources {
-		marks = source.appendMarks(marks, beside)
+		if marks = source.appendMarks(marks, beside); beside { // for sourceReader.inFolders
+			marks = append(marks, uint32(source.Fingerprint.Folder))
+		}
 	}
 	slices.Sort(marks)
 	marks = slices.Clone(slices.Compact(marks))
@@ -140,9 +136,10 @@ func (k *knownContents) noteMarks(load piece.Owner, sources []Source, beside boo
 	return marks
 }
 
-// sourcesOf is Ledger.Sources with only those of a merged load's files that the sieve keeps, if there is one.
-func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load) ([]Source, error) {
-	if s == nil || load.Members == 0 {
+// sourcesOf is Ledger.Sources with only those of a load's files that the sieve keeps, if there is one. It sifts
+// merged loads, and the essential ones that the table's index cannot tell apart, which every offer to their partitions would read.
+func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load, essential bool) ([]Source, error) {
+	if s == nil || load.Members == 0 && (!essential || len(load.FileMarks) > 0) {
 		return l.Sources(ctx, load)
 	} else if err := l.CheckLoad(load); err != nil {
 		return nil, err
@@ -155,7 +152,10 @@ func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load) ([]Source, 
 		}
 	}
 	known := &l.MirrorOf(TableOfLoad(load.ID)).contents
-	if known.noteMarks(load.ID, all, false); s.isBeside(&load) {
+	if load.Members > 0 {
+		known.noteMarks(load.ID, all, false)
+	}
+	if s.isBeside(&load) {
 		known.noteMarks(load.ID, all, true)
 	}
 	kept := s.sift(load, all)
@@ -163,29 +163,4 @@ func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load) ([]Source, 
 		l.decoded.add(load.Sources.Hash, all)
 	}
 	return kept, nil
-}
-
-// decodedLists are by their hashes. Do not change them.
-type decodedLists struct {
-	lists *lru.Cache[piece.Hash, []Source]
-
-	mu    sync.Mutex
-	files int
-}
-
-func newDecodedLists() *decodedLists {
-	lists, _ := lru.New[piece.Hash, []Source](decodedFiles + 1) // fails only for a size below 1
-	return &decodedLists{lists: lists}
-}
-
-func (d *decodedLists) add(hash piece.Hash, sources []Source) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if found, _ := d.lists.ContainsOrAdd(hash, sources); !found {
-		d.files += len(sources)
-	}
-	for d.files > decodedFiles {
-		_, oldest, _ := d.lists.RemoveOldest()
-		d.files -= len(oldest)
-	}
 }

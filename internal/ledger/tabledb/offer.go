@@ -62,6 +62,8 @@ type Offer struct {
 	nearby bool
 	// sieve, if set, chooses the files of merged loads to compare it with.
 	sieve *sieve
+	// shared has those of Present that other sites may have loaded too.
+	shared []uint64
 	// dark says that other sites' lists which this site lacks are passed over. See FindTwins.
 	dark bool
 }
@@ -142,14 +144,19 @@ func (o Offer) partitions() partition.Set {
 }
 
 // respell gives loaded files the offer's names for their partitions, so that files can then be compared by those names.
-func (o Offer) respell(files []*loadedFile) {
+func (o Offer) respell(files []*loadedFile) { o.speller()(files) }
+
+// speller gives respell, for many calls.
+func (o Offer) speller() func([]*loadedFile) {
 	partitions, names := o.partitions(), scope{}
 	for _, s := range o.Sources {
 		names[s.Partition] = true
 	}
-	for _, f := range files {
-		if name, offered := partitions.Find(f.Partition); offered && !names[f.Partition] {
-			f.Partition, f.storedAs = name, f.Partition
+	return func(files []*loadedFile) {
+		for _, f := range files {
+			if name, offered := partitions.Find(f.Partition); offered && !names[f.Partition] {
+				f.Partition, f.storedAs = name, f.Partition
+			}
 		}
 	}
 }
@@ -204,6 +211,7 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 			chosen, essential[load.ID] = append(chosen, load), here && beside
 		}
 	}
+	sourceReader{l}.readShort(ctx, chosen)
 	lists, err := InParallel(ctx, chosen, func(ctx context.Context, load Load) ([]Source, error) {
 		return offer.sourcesOf(ctx, l, load, site, essential[load.ID])
 	})
@@ -220,7 +228,7 @@ func (l *Ledger) RelatedFiles(ctx context.Context, loads []Load, site piece.Site
 
 // sourcesOf reads one of the lists that the offer is compared with. An essential one is of its own site and partitions.
 func (o Offer) sourcesOf(ctx context.Context, l *Ledger, load Load, site piece.Site, essential bool) (sources []Source, err error) {
-	sources, err = o.sieve.sourcesOf(ctx, l, load)
+	sources, err = o.sieve.sourcesOf(ctx, l, load, essential)
 	switch unread := errors.As(err, new(unreadSources)); {
 	case errors.Is(err, core.ErrForged) && load.Site != site:
 		return nil, nil // jobs fail on it, but it must not stop another site's loads
@@ -260,6 +268,8 @@ type comparison struct {
 	elsewhere  map[clue][]*loadedFile // of other sites
 	gone       map[clue][]*loadedFile // by the Folder that they are no longer in; one of each origin
 	tombstones tombstones
+	// departed has files that have gone from the offer's folders, if loaded may lack those. They are in no other index.
+	departed []*loadedFile
 	// replacing lists the files that the offer would replace. They are in no index.
 	replacing []*loadedFile
 	// same has the loaded file that an offered one is taken to be, and moved marks
@@ -392,7 +402,7 @@ func addClues(index map[clue][]*loadedFile, f *loadedFile) {
 func (c *comparison) findGone() {
 	c.gone = map[clue][]*loadedFile{}
 	foldersNow := c.foldersNow()
-	for _, f := range c.loaded {
+	for _, f := range slices.Concat(c.departed, c.loaded) {
 		if print := f.Fingerprint; len(c.Present) > 0 && f.load.knownAt(c.site) && !f.hasOwnInFolder && f.offered == nil && print.Folder != 0 && !print.Empty && !c.paths.isPresent(f) {
 			for _, hash := range foldersNow(f) {
 				folder := clue{f.Partition, hash}

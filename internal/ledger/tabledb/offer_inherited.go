@@ -42,6 +42,23 @@ func markNamesakes(files []*loadedFile, site piece.Site) {
 	}
 }
 
+// pathsOfOtherSites keeps those of some paths that another site's load shows. Only for those need sharesFolder know the site's own files.
+func pathsOfOtherSites(t Table, site piece.Site, paths []uint64) []uint64 {
+	if len(paths) == 0 {
+		return nil
+	}
+	marks, shown := make([]uint32, len(paths)), map[uint32]bool{}
+	for i, path := range paths {
+		marks[i] = uint32(path)
+	}
+	for _, load := range loadsMarked(t, marks...) {
+		for i := 0; i < len(load.Marks) && load.Origin() != site; i++ {
+			shown[load.Marks[i]] = true
+		}
+	}
+	return Except(paths, func(path uint64) bool { return !shown[uint32(path)] })
+}
+
 // sharesFolder reports whether the folders of a load's sources hold a file that another site has loaded, and this one has not.
 // Then the two sites see the same folder, and do not merely use the same path.
 func sharesFolder(c *comparison, table Table, sources []Source) bool {

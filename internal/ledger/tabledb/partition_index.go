@@ -138,13 +138,10 @@ func (s *search) lookFor(partition string, sources []Source, offer Offer) {
 			}
 		}
 	}
-	ask(mostCandidates, offer.Present...)
+	ask(mostCandidates, offer.shared...)
 	ask(1, s.folders...) // see mayHaveBecome
 	for _, source := range sources {
 		ask(mostCandidates, slices.Concat(source.signs(), source.Fingerprint.Narrower)...)
-		if source.Fingerprint.Folder != 0 { // of so many, one has left the folder
-			ask(mostCandidates+len(offer.Present)+len(offer.Sources), source.Fingerprint.Folder)
-		}
 	}
 }
 
@@ -163,14 +160,19 @@ func (s *search) chooses(load *Load, mark uint32) (chosen bool) {
 
 // compareIn compares an offer with a table.
 func (o Offer) compareIn(ctx context.Context, l *Ledger, t Table, site piece.Site) (*comparison, error) {
-	if mayUseIndex(t, site, o) {
-		o.sieve = sieveOf(o)
-	}
-	c, err := l.compareWith(ctx, loadsToCompare(t, site, o), site, o)
-	if err == nil && c.needsEveryLoad() {
+	if o.shared = pathsOfOtherSites(t, site, o.Present); !mayUseIndex(t, site, o) {
 		return o.compareWithAll(ctx, l, t, site)
 	}
-	return c, err
+	o.sieve = sieveOf(o)
+	c, err := l.compareWith(ctx, loadsToCompare(t, site, o), site, o)
+	if err != nil {
+		return nil, err
+	} else if c.needsEveryLoad() {
+		return o.compareWithAll(ctx, l, t, site)
+	}
+	return c, c.findDeparted(t, func(loads []Load, folders []uint32) ([][]Source, error) {
+		return sourceReader{l}.inFolders(ctx, loads, folders)
+	})
 }
 
 func (o Offer) compareWithAll(ctx context.Context, l *Ledger, t Table, site piece.Site) (*comparison, error) {
@@ -179,7 +181,7 @@ func (o Offer) compareWithAll(ctx context.Context, l *Ledger, t Table, site piec
 }
 
 func mayUseIndex(t Table, site piece.Site, offer Offer) bool {
-	return isIndexed(t) && len(offer.Replace) == 0 && len(offer.Sources)+len(offer.Present) <= mostLookups &&
+	return isIndexed(t) && len(offer.Replace) == 0 && len(offer.Sources)+len(offer.shared) <= mostLookups &&
 		!slices.ContainsFunc(typicalLoads(t), func(load Load) bool { return load.inheritedBy(site) })
 }
 
@@ -194,7 +196,7 @@ func (c *comparison) mayHaveMovedFolder() bool {
 	hasFolder, hasMoved := false, false
 	for i := range c.Sources {
 		s := &c.Sources[i]
-		hasFolder, hasMoved = hasFolder || s.Fingerprint.Folder != 0, hasMoved || c.same[s] == nil && !s.Fingerprint.Empty && c.byPlace[placeOf(*s)] != nil
+		hasFolder, hasMoved = hasFolder || c.isJudgedByFolder(s), hasMoved || c.same[s] == nil && !s.Fingerprint.Empty && c.byPlace[placeOf(*s)] != nil
 	}
 	return hasFolder && hasMoved
 }

@@ -39,6 +39,17 @@ func (s *shelf) compare(loads []Load, offer Offer) *comparison {
 	return compare(offer, "a", files)
 }
 
+// withDeparted completes a comparison with some of the loads, as compareIn does.
+func (s *shelf) withDeparted(c *comparison) *comparison {
+	_ = c.findDeparted(s.table(), func(loads []Load, _ []uint32) (lists [][]Source, _ error) {
+		for _, load := range loads {
+			lists = append(lists, s.sources[load.ID])
+		}
+		return lists, nil
+	})
+	return c
+}
+
 // verdict says what becomes of each file, and which loaded files the loader must look for in it.
 func verdict(c *comparison) (words []string) {
 	c.matchMoved(nil)
@@ -80,7 +91,7 @@ func TestTheIndexGivesTheVerdictThatAllOfAPartitionsFilesGive(t *testing.T) {
 		s := newShelf()
 		for step := range 200 {
 			offer := randomOffer(r, values)
-			c := s.compare(loadsToCompare(s.table(), "a", offer), offer)
+			c := s.withDeparted(s.compare(loadsToCompare(s.table(), "a", offer), offer))
 			if c.needsEveryLoad() {
 				c = s.compare(LoadsLike(s.table(), offer), offer)
 			}
@@ -140,7 +151,11 @@ func TestASieveGivesTheVerdictThatAllOfTheMergedLoadsFilesGive(t *testing.T) {
 		}
 		for step := range 200 {
 			offer := randomOffer(r, values)
-			c, whole := compareAll(offer, sieveOf(offer)), compareAll(offer, nil)
+			merged := newShelf()
+			for _, sources := range slices.Backward(batches) {
+				merged.add(sources, false)
+			}
+			c, whole := merged.withDeparted(compareAll(offer, sieveOf(offer))), compareAll(offer, nil)
 			if c.needsEveryLoad() {
 				c = compareAll(offer, nil)
 			}

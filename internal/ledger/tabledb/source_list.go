@@ -95,6 +95,9 @@ func (l *Ledger) Sources(ctx context.Context, load Load) ([]Source, error) {
 }
 
 func (l *Ledger) readSources(ctx context.Context, load Load) (sources []Source, err error) {
+	if cached, found := l.decoded.lists.Get(load.Sources.Hash); found {
+		return slices.Clone(cached), nil
+	}
 	err = DecodeSources(ctx, l, load, &sources)
 	return sources, err
 }
@@ -104,7 +107,7 @@ func DecodeSources(ctx context.Context, l *Ledger, load Load, into any) (err err
 		err = kv.Decode(load.Listing, into)
 	} else if file, isFile := load.Sources.File(); !isFile {
 		err = l.ReadBlob(ctx, load.ID, core.Blob(load.Sources), into)
-	} else if value, failed := l.Files.GetAnywhere(ctx, file, load.Site); failed != nil {
+	} else if value, failed := l.Files.GetAnywhere(ctx, load.ID, file, load.Site); failed != nil {
 		err = unreadSources{failed, load.ID}
 	} else {
 		err = kv.Decode(value, into)

@@ -6,7 +6,6 @@ package service
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,21 +52,22 @@ func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []tabledb.L
 		}
 		hashes, files[load.ID] = append(hashes, file.Hash), append(files[load.ID], file.Hash)
 	}
-	for _, load := range loads {
-		splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
-		if errors.Is(err, tabledb.ErrListLost) && wait > 0 && ctxtime.Sleep(ctx, time.Until(began.Add(wait))) {
-			splits, lists, err = s.Ledger.Lists().Stored(ctx, load)
-		}
+	held, err := s.Ledger.Lists().AllStored(ctx, loads)
+	if err == nil && slices.ContainsFunc(held, func(h tabledb.StoredFiles) bool { return h.IsLost }) && wait > 0 && ctxtime.Sleep(ctx, time.Until(began.Add(wait))) {
+		held, err = s.Ledger.Lists().AllStored(ctx, loads)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i, load := range loads {
 		listed := each(load.Only(func(p tabledb.Partition) bool { return p.Splits > 0 }).Partitions, func(p tabledb.Partition) string { return p.Name })
-		if errors.Is(err, tabledb.ErrListLost) {
+		if held[i].IsLost {
 			lost = append(lost, each(listed, func(name string) tabledb.LoadPartition { return tabledb.LoadPartition{Load: load.ID, Partition: name} })...)
-		} else if err != nil {
-			return nil, err
 		}
-		for _, split := range splits {
+		for _, split := range held[i].Splits {
 			need(split.File, load, split.Partition)
 		}
-		for _, file := range lists {
+		for _, file := range held[i].Lists {
 			need(file, load, listed...)
 		}
 	}

@@ -296,21 +296,25 @@ func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]i
 	lost := map[string]int{}
 	stock, _ := s.Stock()
 	for _, table := range tables {
-		files := map[piece.Owner][]piece.Hash{}
+		var doubted []tabledb.Load
 		for _, load := range slices.Backward(table.Loads) {
-			if load.Site != here || len(files) >= newestLoads && stock[load.ID] == load.FilesAt(here) {
-				continue
+			if load.Site == here && (len(doubted) < newestLoads || stock[load.ID] != load.FilesAt(here)) {
+				doubted = append(doubted, load)
 			}
-			splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
-			if errors.Is(err, tabledb.ErrListLost) { // then no job can read any of them
+		}
+		held, err := s.Ledger.Lists().AllStored(ctx, doubted)
+		if err != nil {
+			return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
+		}
+		files := map[piece.Owner][]piece.Hash{}
+		for i, load := range doubted {
+			if held[i].IsLost { // then no job can read any of them
 				lost[table.Name] += max(load.Sum().Splits, 1)
-			} else if err != nil {
-				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
 			}
-			for _, split := range splits {
+			for _, split := range held[i].Splits {
 				files[load.ID] = append(files[load.ID], split.Hash)
 			}
-			for _, file := range lists {
+			for _, file := range held[i].Lists {
 				files[load.ID] = append(files[load.ID], file.Hash)
 			}
 		}

@@ -70,6 +70,18 @@ func receivers(nodes []mesh.Member, lead piece.Node, load piece.Owner) (addresse
 	return addresses
 }
 
+// Likely names up to two other live nodes, of which one has a load's index'th split unless the site's nodes have changed since Split.
+// The second is for a split that was dealt before some node went down.
+func Likely(m *mesh.Mesh, load piece.Owner, index uint32) (nodes []piece.Node) {
+	for _, among := range [][]mesh.Member{liveMembers(m), m.Roster()} {
+		holders, _ := pick(turn(among, load, index), nil, Copies)
+		if i := slices.IndexFunc(holders, func(n mesh.Member) bool { return n.Alive && n.Node != m.Self() }); i >= 0 {
+			nodes = append(nodes, holders[i].Node)
+		}
+	}
+	return slices.Compact(nodes)
+}
+
 func liveMembers(m *mesh.Mesh) []mesh.Member {
 	return slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !n.Alive && n.Node != m.Self() })
 }

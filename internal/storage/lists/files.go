@@ -53,33 +53,36 @@ func New(m *mesh.Mesh, own *store.Store, locate Locate) *Files {
 func (f *Files) Put(ctx context.Context, owner piece.Owner, data []byte) error {
 	file := piece.File{Hash: sha256.Sum256(data), Size: int64(len(data))}
 	hold := store.Hold{Owner: owner, File: file, Durable: true}
-	if _, err := deal.Split(ctx, f.mesh, f.store, hold, binary.BigEndian.Uint32(file.Hash[:]), bytes.NewReader(data)); err != nil {
+	if _, err := deal.Split(ctx, f.mesh, f.store, hold, indexOf(file), bytes.NewReader(data)); err != nil {
 		return err
 	}
 	f.cache.add(file.Hash, data) // the commit reads it, perhaps before the lead has heard where it is
 	return nil
 }
 
+// indexOf spreads an owner's files over the nodes.
+func indexOf(file piece.File) uint32 { return binary.BigEndian.Uint32(file.Hash[:]) }
+
 // Get reads a file at a site.
-func (f *Files) Get(ctx context.Context, file piece.File, site piece.Site) ([]byte, error) {
-	return f.cache.get(ctx, file.Hash, string(site), func(ctx context.Context) ([]byte, error) { return f.Read(ctx, file, site) })
+func (f *Files) Get(ctx context.Context, owner piece.Owner, file piece.File, site piece.Site) ([]byte, error) {
+	return f.cache.get(ctx, file.Hash, string(site), func(ctx context.Context) ([]byte, error) { return f.read(ctx, owner, file, site) })
 }
 
 // GetAnywhere reads a file at this site, or else at its own, or else at any.
-func (f *Files) GetAnywhere(ctx context.Context, file piece.File, own piece.Site) ([]byte, error) {
-	return f.anywhere(ctx, file, own, f.Get)
+func (f *Files) GetAnywhere(ctx context.Context, owner piece.Owner, file piece.File, own piece.Site) ([]byte, error) {
+	return f.anywhere(ctx, owner, file, own, f.Get)
 }
 
 // ReadAnywhere is GetAnywhere without the cache.
 func (f *Files) ReadAnywhere(ctx context.Context, file piece.File, own piece.Site) ([]byte, error) {
-	return f.anywhere(ctx, file, own, f.Read)
+	return f.anywhere(ctx, "", file, own, f.read)
 }
 
-func (f *Files) anywhere(ctx context.Context, file piece.File, own piece.Site, read func(context.Context, piece.File, piece.Site) ([]byte, error)) ([]byte, error) {
+func (f *Files) anywhere(ctx context.Context, owner piece.Owner, file piece.File, own piece.Site, read func(context.Context, piece.Owner, piece.File, piece.Site) ([]byte, error)) ([]byte, error) {
 	why := tabledb.ErrListLost
 	rest := slices.DeleteFunc(f.mesh.Sites(), func(s piece.Site) bool { return s == f.here || s == own })
 	for _, site := range slices.Compact(append([]piece.Site{f.here, own}, rest...)) {
-		data, err := read(ctx, file, site)
+		data, err := read(ctx, owner, file, site)
 		if err == nil || ctx.Err() != nil {
 			return data, err
 		} else if !errors.Is(err, tabledb.ErrListLost) {
@@ -91,11 +94,23 @@ func (f *Files) anywhere(ctx context.Context, file piece.File, own piece.Site, r
 
 // Read is Get without the cache. It ends by itself: every step has a limit, or is given up when it stalls.
 func (f *Files) Read(ctx context.Context, file piece.File, site piece.Site) ([]byte, error) {
+	return f.read(ctx, "", file, site)
+}
+
+// read asks the lead last. To find a file by its hash, that asks every node of the site and waits for the slowest, and a merge reads hundreds of lists.
+func (f *Files) read(ctx context.Context, owner piece.Owner, file piece.File, site piece.Site) ([]byte, error) {
 	if file.Size < 0 || file.Size > splitlist.MaxSize {
 		return nil, fmt.Errorf("%w: it has %d bytes", splitlist.ErrMalformed, file.Size)
 	}
 	if data, err := f.readOwn(file); err == nil {
 		return data, nil
+	}
+	if owner != "" && site == f.here {
+		for _, node := range deal.Likely(f.mesh, owner, indexOf(file)) {
+			if data, err := f.readAt(ctx, node, file); err == nil {
+				return data, nil
+			}
+		}
 	}
 	found, err := f.holders(ctx, site, file.Hash)
 	if err != nil {

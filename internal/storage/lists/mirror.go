@@ -99,7 +99,7 @@ func (m *Mirror) answer(ctx context.Context, req *mirrorRequest) (*struct{}, err
 	} else if _, isLoad := tabledb.ParseLoad(req.Load); !isLoad || err == nil && load.Site != caller {
 		return nil, fmt.Errorf("%s is not a load of site %s", req.Load, caller)
 	}
-	data, err := m.files.Get(ctx, req.File, caller)
+	data, err := m.files.Get(ctx, req.Load, req.File, caller)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +171,7 @@ func withListFiles(loads []tabledb.Load) (large []tabledb.Load) {
 
 func (m *Mirror) fetch(ctx context.Context, load tabledb.Load) error {
 	file, _ := load.Sources.File()
-	data, err := m.files.GetAnywhere(ctx, file, load.Site)
+	data, err := m.files.GetAnywhere(ctx, load.ID, file, load.Site)
 	if err != nil {
 		return err
 	}
