@@ -28,7 +28,11 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
 		return nil, invalid("%d is no stage of a load", req.Stage)
 	}
-	ctx, cancel := patiently(ctx)
+	files := 0
+	for _, f := range found {
+		files += len(f.Listed)
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(files)*patiencePerEntry) // each is compared with the table
 	defer cancel()
 	if run.Announcement == "" {
 		id, err := s.Ledger.Log.NewRun(ctx, req.Table, run.Replaces)
