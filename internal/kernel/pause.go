@@ -113,8 +113,8 @@ func (p *Pool) withSlot(ctx context.Context, s *Switch, background bool, use fun
 	err = use(ctx, c)
 	end(nil)
 	release := <-hasSlot
-	if p.tenants.remove(t); t.wasPaused {
-		c.kill() // it may still be stopped, and another child has been started for its slot
+	if p.tenants.remove(t); t.wasPaused && (!release || !p.maySpare(c)) { // without a slot it is still stopped
+		c.kill()
 	}
 	if p.put(c); release {
 		<-p.slots
@@ -126,6 +126,15 @@ func (p *Pool) withSlot(ctx context.Context, s *Switch, background bool, use fun
 		return ErrEvicted
 	}
 	return err
+}
+
+// maySpare reports whether a child whose task was paused may stay, beside the one that was started for its slot.
+// On busy cores a start takes seconds, for which its task holds a slot and is then paused in turn. So the next pause
+// should find an idle child (journal/process-starts.md). Only a few light ones stay, since nothing weighs them later.
+func (p *Pool) maySpare(c *child) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.idle) <= p.config.Slots && p.weigh(c) <= p.config.Memory/int64(8*p.config.Slots)
 }
 
 // follow obeys the switch until the context ends, and reports whether the task then has a slot.
@@ -195,7 +204,7 @@ func (c *child) whileAlive(act func(pid int)) {
 	}
 }
 
-// keepWithinMemory runs until no task that was paused is left, and so no more children than slots.
+// keepWithinMemory runs until no task that was paused is left, and so only light children beyond the slots.
 func (p *Pool) keepWithinMemory() {
 	for p.shed() {
 		time.Sleep(weighEvery)

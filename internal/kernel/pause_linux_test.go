@@ -87,6 +87,26 @@ func TestAPausedTaskLendsItsSlot(t *testing.T) {
 	equal(t, []any{states(hog.pid), len(r.pool.slots)}, []any{"", 0})
 }
 
+func TestOnlyALightChildOutlivesItsPause(t *testing.T) {
+	p := NewPool(Config{Memory: 64 << 30, Dir: t.TempDir()})
+	defer p.Close()
+	s := NewSwitch()
+	var paused *child
+	check(t, p.withSlot(t.Context(), s, false, func(ctx context.Context, c *child) error {
+		paused = c
+		s.Set(true)
+		check(t, p.withSlot(ctx, NewSwitch(), false, func(context.Context, *child) error { return nil }))
+		s.Set(false)
+		eventually(t, "it has its slot again", func() bool { return len(p.slots) == 1 })
+		return nil
+	}))
+	_, err := paused.call(t.Context(), request{}, nil)
+	check(t, err)
+	equal(t, len(p.idle), 2)
+	equal(t, p.maySpare(paused), false) // since enough are idle
+	equal(t, emptyPool(Config{Slots: 1, Memory: 8 << 20}).maySpare(paused), false)
+}
+
 // An attached table is listed with such requests, before its job has any task that could claim a slot.
 func TestARequestDoesNotWaitForATaskThatNeverEnds(t *testing.T) {
 	r := newRig(t, Config{})
