@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 )
@@ -90,7 +90,7 @@ func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 }
 
 // setting is a line such as "-- priority: 10" in a job's SQL.
-var setting = regexp.MustCompile(`(?m)^--\s*(priority|deadline|max-(?:scratch|spill|output|time)):\s*(\S+)\s*$`)
+var setting = lazy.Regexp(`(?m)^--\s*(priority|deadline|max-(?:scratch|spill|output|time)):\s*(\S+)\s*$`)
 
 // read makes the job for an argument. Its own settings come before the flags.
 func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
@@ -195,7 +195,7 @@ func readQuery(arg string) (sql, name string, err error) {
 }
 
 // oneWord is a name or a path. SQL has spaces or brackets.
-var oneWord = regexp.MustCompile(`^[\pL\pN_.=+@/~-]+$`)
+var oneWord = lazy.Regexp(`^[\pL\pN_.=+@/~-]+$`)
 
 // isQuery reports whether an argument is one that readQuery takes.
 func isQuery(arg string) bool {

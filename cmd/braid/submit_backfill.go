@@ -3,15 +3,16 @@ package main
 // This file repeats a submission for each date of a range.
 
 import (
-	"regexp"
 	"slices"
 	"time"
+
+	"braid/internal/base/lazy"
 )
 
 // mostBackfilled is the number of waiting jobs with which the cluster has been measured.
 const mostBackfilled = 10_000
 
-var dateRange = regexp.MustCompile(`^([^=]*=)(\d{4}-\d\d?-\d\d?)\.\.(\d{4}-\d\d?-\d\d?)$`)
+var dateRange = lazy.Regexp(`^([^=]*=)(\d{4}-\d\d?-\d\d?)\.\.(\d{4}-\d\d?-\d\d?)$`)
 
 func (p params) hasRange() bool { return slices.ContainsFunc(p, dateRange.MatchString) }
 

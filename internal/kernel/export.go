@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
@@ -229,7 +229,7 @@ func (e *engine) spool(x *export) (blocks []spooled, err error) {
 	return blocks, file.Close()
 }
 
-var inNanoseconds = regexp.MustCompile(`^(TIME|TIMESTAMP|TIMESTAMPTZ)_NS(\[\d*\])?$`)
+var inNanoseconds = lazy.Regexp(`^(TIME|TIMESTAMP|TIMESTAMPTZ)_NS(\[\d*\])?$`)
 
 // inMicroseconds cuts the nanoseconds off a query's times, and its lists of times. A cast would round them, perhaps into the next day.
 func inMicroseconds(columns []piece.Column, query string) string {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/memory"
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
@@ -79,7 +79,7 @@ func (f *ArrowFile) Each(use func(arrow.RecordBatch) error) error {
 }
 
 // notInArrow finds, outside quotes, the types that DuckDB would give to Arrow with a loss or as its own bytes.
-var notInArrow = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(U?HUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT)($|[,)\[])`)
+var notInArrow = lazy.Regexp(`"[^"]*"|'[^']*'|\b(U?HUGEINT|BIGNUM|BIT|TIME WITH TIME ZONE|VARIANT)($|[,)\[])`)
 
 func arrowType(typ string) string {
 	return notInArrow.ReplaceAllStringFunc(typ, func(found string) string {

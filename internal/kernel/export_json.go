@@ -17,10 +17,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
@@ -28,7 +28,7 @@ import (
 )
 
 // jsonTypes finds JSON and VARIANT outside quotes.
-var jsonTypes = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(JSON|VARIANT)($|[,)\[])`)
+var jsonTypes = lazy.Regexp(`"[^"]*"|'[^']*'|\b(JSON|VARIANT)($|[,)\[])`)
 
 // withJSONAs gives the columns with another type wherever they have one of those.
 func withJSONAs(columns []piece.Column, typ string) []piece.Column {
@@ -157,7 +157,7 @@ func unwrapJSON(to io.Writer, from io.Reader, tag string) error {
 }
 
 // lenient finds, outside strings, spaces and what DuckDB takes for JSON though it is not: a last comma, and nan or inf in any case.
-var lenient = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\s+|,\s*[\]}]|(?i:-?nan|inf(?:inity)?)`)
+var lenient = lazy.Regexp(`"(?:[^"\\]|\\.)*"|\s+|,\s*[\]}]|(?i:-?nan|inf(?:inity)?)`)
 
 // onOneLine gives a JSON value as it is written, less its spaces. It leaves NaN and Infinity to quoteNonFinite.
 func onOneLine(text *string) []byte {

@@ -1,10 +1,10 @@
 package kernel
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
@@ -59,7 +59,7 @@ func (e *engine) formOf(side *piece.Side) (f form, err error) {
 	return folding, nil
 }
 
-var identifier = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
+var identifier = lazy.Regexp(`^[a-z_][a-z0-9_]*$`)
 
 // columnNamed gives -1 unless the expression is just a column.
 func columnNamed(columns []piece.Column, expr string) int {

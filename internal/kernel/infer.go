@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"os"
-	"regexp"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/fileformat"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
@@ -242,7 +242,7 @@ func (c clerk) hasRows(parquet string) (bool, error) {
 }
 
 // statedType matches the types that no writer gives a column for want of values.
-var statedType = regexp.MustCompile(`^(DECIMAL|DATE|TIME|BIGINT)`)
+var statedType = lazy.Regexp(`^(DECIMAL|DATE|TIME|BIGINT)`)
 
 // withoutGuesses is for the columns of a file without rows, and also names them. Its types count only if one of them shows
 // that the writer had a schema. A DOUBLE never does, since pandas calls every empty column that.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
@@ -15,7 +15,7 @@ import (
 	"braid/internal/kernel/lane"
 )
 
-var integerType = regexp.MustCompile(`^U?((TINY|SMALL|BIG|HUGE)INT|INTEGER)$`)
+var integerType = lazy.Regexp(`^U?((TINY|SMALL|BIG|HUGE)INT|INTEGER)$`)
 
 // errNoRows is checkParquet's answer for a sound file without rows. That is passed over, since its types need not fit the table's.
 var errNoRows = errors.New("the file has no rows")

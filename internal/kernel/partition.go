@@ -7,13 +7,13 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/partition"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -73,7 +73,7 @@ func partitionColumns(sources []Source, into *Inference) error {
 	return nil
 }
 
-var endsWithZone = regexp.MustCompile(`:[\d.]+ ?(Z|UTC|[+-][\d:]+)$`)
+var endsWithZone = lazy.Regexp(`:[\d.]+ ?(Z|UTC|[+-][\d:]+)$`)
 
 // typeOfFolder takes a padded number for a code, unless it is a field of a time, as in hour=07.
 func typeOfFolder(term partition.Term) string {
@@ -135,7 +135,7 @@ func (c clerk) partitionValues(v *Conversion) (map[string]string, error) {
 }
 
 // plainInteger leaves out 1e3 and 1.0, which are more likely codes than other ways to write a number.
-var plainInteger = regexp.MustCompile(`^-?\d+$`)
+var plainInteger = lazy.Regexp(`^-?\d+$`)
 
 // checkPartitionValue refuses a value that its column would change. It also refuses a second way to write a date, since
 // DuckDB reads more of those than package partition does.

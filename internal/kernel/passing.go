@@ -3,10 +3,10 @@ package kernel
 // This file runs a Reduce that only passes its rows on, as that of a staging table or a copy does. That takes no SQL.
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
@@ -21,7 +21,7 @@ type passage struct {
 	sorted bool
 }
 
-var selectedColumn = regexp.MustCompile(`^([a-z_][a-z0-9_]*)( AS ("[^"]+"|[a-z_][a-z0-9_]*))?$`)
+var selectedColumn = lazy.Regexp(`^([a-z_][a-z0-9_]*)( AS ("[^"]+"|[a-z_][a-z0-9_]*))?$`)
 
 // passageOf gives nil for any other Reduce.
 func passageOf(e *engine, stage *piece.Stage) (*passage, error) {

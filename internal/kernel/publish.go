@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel/duck"
@@ -25,7 +25,7 @@ import (
 const partOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v1, WRITE_BLOOM_FILTER false"
 
 // inexact finds, outside quotes, the types that Parquet would round.
-var inexact = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(U?HUGEINT|INTERVAL|TIME WITH TIME ZONE|TIMESTAMPTZ_NS)($|[,)\[])`)
+var inexact = lazy.Regexp(`"[^"]*"|'[^']*'|\b(U?HUGEINT|INTERVAL|TIME WITH TIME ZONE|TIMESTAMPTZ_NS)($|[,)\[])`)
 
 // storedAs gives columns the types in which Parquet holds them without loss.
 func storedAs(columns []piece.Column, hugeint string) []piece.Column {
@@ -46,7 +46,7 @@ func storedAs(columns []piece.Column, hugeint string) []piece.Column {
 }
 
 // readAsWritten matches the types that come back from Parquet as themselves, if all that is within them does.
-var readAsWritten = regexp.MustCompile(`(?s)^(BOOLEAN|U?(TINY|SMALL|BIG)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d,]+\)|VARCHAR|BLOB|JSON|UUID|DATE|` +
+var readAsWritten = lazy.Regexp(`(?s)^(BOOLEAN|U?(TINY|SMALL|BIG)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d,]+\)|VARCHAR|BLOB|JSON|UUID|DATE|` +
 	`TIME(_NS)?|TIMESTAMP(_NS| WITH TIME ZONE)?|(STRUCT|MAP)\(.*\)|.*\[\])$`)
 
 // withPlainMembers turns into text each member of a UNION that would come back as another type. Parquet

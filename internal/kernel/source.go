@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"braid/internal/base/fileformat"
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
 	"braid/internal/kernel/duck"
@@ -61,7 +61,7 @@ func batches(sources []Source, text textfile.Options) (all []batch, err error) {
 	return all, nil
 }
 
-var globbing = regexp.MustCompile(`[*?\[]`)
+var globbing = lazy.Regexp(`[*?\[]`)
 
 // literally keeps DuckDB from taking paths for patterns or URLs.
 func literally(paths []string) []string {
@@ -81,7 +81,7 @@ func ownRows(path string) string {
 }
 
 // advice is where DuckDB's messages turn to options that braid does not have, or to its stack.
-var advice = regexp.MustCompile(`(?s)\s*(\n\s*\n|\nPossible|\nThis error signals|\nStack Trace|\nTry |\. Try ).*`)
+var advice = lazy.Regexp(`(?s)\s*(\n\s*\n|\nPossible|\nThis error signals|\nStack Trace|\nTry |\. Try ).*`)
 
 // blame finds the file that made DuckDB fail on some files, by trying each alone.
 func blame(paths []string, err error, try func(path string) error) error {

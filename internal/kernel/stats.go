@@ -3,12 +3,12 @@ package kernel
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/readsum"
 	"braid/internal/base/sqltext"
@@ -62,7 +62,7 @@ func extremes(column piece.Column) string {
 // boundsText reports whether the greatest value that extremes gave for text is sure to be an upper bound.
 func boundsText(greatest string) bool { return utf8.RuneCountInString(greatest) <= maxStatLength+1 }
 
-var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
+var ordered = lazy.Regexp(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
 
 // registers is SQL for the state from which DuckDB estimates a column's distinct values.
 const registers = `array_to_string(CAST(approx_count_distinct(%[2]s) EXPORT_STATE AS STRUCT(precision UTINYINT, registers UTINYINT[])).registers, ',')`
@@ -145,7 +145,7 @@ func (c clerk) farDates(paths []string, columns []piece.Column, fixed map[string
 	return far, nil
 }
 
-var hasDate = regexp.MustCompile(`\bDATE\b`)
+var hasDate = lazy.Regexp(`\bDATE\b`)
 
 // number reads a count that DuckDB wrote.
 func number(text string) int64 {

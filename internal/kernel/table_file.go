@@ -12,11 +12,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/base/textfile"
@@ -180,7 +180,7 @@ func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, 
 }
 
 // mayBeBytes matches a type that Parquet may store, at some depth, as an array of bytes.
-var mayBeBytes = regexp.MustCompile(`VARCHAR|BLOB|DECIMAL|UUID`)
+var mayBeBytes = lazy.Regexp(`VARCHAR|BLOB|DECIMAL|UUID`)
 
 // storedFieldsOf is a query for what parseStored takes.
 func storedFieldsOf(path string) string {
@@ -321,7 +321,7 @@ func (p *projection) value(f piece.Field, s storedField, sql string) string {
 const withZone = textfile.Zoned
 
 // promotion matches a stored type and the schema's, with > between, if the formats allow the one to stand for the other.
-var promotion = regexp.MustCompile(`^(U?(TINYINT|SMALLINT|INTEGER|BIGINT)>(TINYINT|SMALLINT|INTEGER|BIGINT|DOUBLE|DECIMAL.*)|FLOAT>DOUBLE|DECIMAL[^>]*>DECIMAL.*|` +
+var promotion = lazy.Regexp(`^(U?(TINYINT|SMALLINT|INTEGER|BIGINT)>(TINYINT|SMALLINT|INTEGER|BIGINT|DOUBLE|DECIMAL.*)|FLOAT>DOUBLE|DECIMAL[^>]*>DECIMAL.*|` +
 	`(DATE|TIMESTAMP(_MS|_NS)?)>TIMESTAMP(_NS)?|BLOB>UUID|JSON>VARCHAR|"NULL">.*)$`)
 
 func (p *projection) leaf(f piece.Field, s storedField, sql string) string {

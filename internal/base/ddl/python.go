@@ -4,10 +4,10 @@ package ddl
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
@@ -121,7 +121,7 @@ func (p *parser) function(s *Statement) {
 	}
 }
 
-var pythonIdentifier = regexp.MustCompile(`^[\pL_][\pL\pN_]*$`)
+var pythonIdentifier = lazy.Regexp(`^[\pL_][\pL\pN_]*$`)
 
 func (p *parser) functionOptions(f *Python) {
 	for more := true; more && p.err == nil; more = p.take(",") {
@@ -162,8 +162,8 @@ func (p *parser) typeUpTo(ends ...string) string {
 }
 
 var (
-	dollarTag   = regexp.MustCompile(`^\$[\pL\pN_]*\$`)
-	plainString = regexp.MustCompile(`^'([^']|'')*'$`)
+	dollarTag   = lazy.Regexp(`^\$[\pL\pN_]*\$`)
+	plainString = lazy.Regexp(`^'([^']|'')*'$`)
 )
 
 // text consumes a string in single quotes or between dollar signs, and gives its value.

@@ -14,10 +14,10 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 )
 
@@ -36,7 +36,7 @@ const (
 )
 
 // Names appear in URLs and file names, so they are kept plain.
-var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+var plainName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 
 // CheckName refuses what is not "site/name".
 func CheckName(node piece.Node) error {

@@ -8,11 +8,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 )
 
@@ -24,7 +24,7 @@ const (
 	ConsentRemedy = "run `braid invite --config /etc/braid/node.yaml` on a signer's machine, and save what it prints as the file " + ConsentFile + " beside each such node's " + certificateFile
 )
 
-var tokenPattern = regexp.MustCompile(tokenPrefix + `[\w.-]*`)
+var tokenPattern = lazy.Regexp(tokenPrefix + `[\w.-]*`)
 
 // FindToken picks the token out of a text such as a join line. It gives nothing if there is none.
 func FindToken(text string) string { return tokenPattern.FindString(text) }

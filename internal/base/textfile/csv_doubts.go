@@ -8,10 +8,11 @@ import (
 	"cmp"
 	"io"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"braid/internal/base/lazy"
 )
 
 // OrTrust ends the remedy for a doubt that Options.TrustRows settles.
@@ -155,7 +156,7 @@ func (f *csvFile) noteEscapes(field []byte) {
 	}
 }
 
-var totalLabel = regexp.MustCompile(`(?i)^(grand total|total[es]?|totaal|sum|summe|suma|somme|gesamt|gesamtergebnis) ?:?$`)
+var totalLabel = lazy.Regexp(`(?i)^(grand total|total[es]?|totaal|sum|summe|suma|somme|gesamt|gesamtergebnis) ?:?$`)
 
 func (f *csvFile) noteTotal() {
 	f.total, f.totalAt = nil, f.began

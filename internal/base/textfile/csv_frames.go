@@ -4,16 +4,17 @@ package textfile
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
+
+	"braid/internal/base/lazy"
 )
 
 // w3c is the value of --format for W3C extended logs, as CloudFront and IIS write them.
 const w3c, fieldsDirective = "w3c", "#Fields:"
 
 // separatorLine is Excel's way to name the delimiter, above the header.
-var separatorLine = regexp.MustCompile(`^(?i:sep=(.)|"sep=(.)")$`)
+var separatorLine = lazy.Regexp(`^(?i:sep=(.)|"sep=(.)")$`)
 
 // IsComment reports whether a line of a CSV file is passed over for how it begins.
 func (o *Options) IsComment(line []byte) bool {

@@ -5,7 +5,8 @@ package textfile
 
 import (
 	"bytes"
-	"regexp"
+
+	"braid/internal/base/lazy"
 )
 
 // A Look is what all the texts of a column may have.
@@ -18,8 +19,8 @@ const (
 )
 
 var (
-	localDate   = regexp.MustCompile(`^(\d\d?[-/.]\d\d?[-/.](19|20)\d\d|\d\d?/\d\d?/\d\d|\d\d?[- ]\pL{3,9}\.?[- ]\d{2,4}|\pL{3,9}\.? \d\d?, \d{4})\b`)
-	localNumber = regexp.MustCompile(`^[-−(]?(\p{Nd}{1,3}([,.' \x{a0}\x{202f}]\p{Nd}{3})+|0|[1-9１-９]\p{Nd}*)([.,．]\p{Nd}+)?[-)]?$`)
+	localDate   = lazy.Regexp(`^(\d\d?[-/.]\d\d?[-/.](19|20)\d\d|\d\d?/\d\d?/\d\d|\d\d?[- ]\pL{3,9}\.?[- ]\d{2,4}|\pL{3,9}\.? \d\d?, \d{4})\b`)
+	localNumber = lazy.Regexp(`^[-−(]?(\p{Nd}{1,3}([,.' \x{a0}\x{202f}]\p{Nd}{3})+|0|[1-9１-９]\p{Nd}*)([.,．]\p{Nd}+)?[-)]?$`)
 )
 
 // noteLook costs little for ordinary text, whose first value rules every look out.

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"braid/internal/base/lazy"
 )
 
-var numberExample = regexp.MustCompile(`^1([,.' ]?)234([.,])5$`)
+var numberExample = lazy.Regexp(`^1([,.' ]?)234([.,])5$`)
 
 // A numberFormat matches a number's sign, whole part, fraction, exponent and closing sign. It is nil without Options.NumberFormat.
 type numberFormat struct{ *regexp.Regexp }

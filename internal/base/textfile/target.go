@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"braid/internal/base/fileformat"
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
@@ -134,10 +134,10 @@ func (c Column) Checker() func(value []byte) error {
 
 var (
 	// wholeInterval has no fraction that could be rounded.
-	wholeInterval = regexp.MustCompile(`(?i)^(-?\d+ *[a-z]+ *)*(-?\d+:\d\d(:\d\d(\.\d{1,6}0*)?)?|-?\d+(\.\d{1,6})? *seconds?)?$`)
+	wholeInterval = lazy.Regexp(`(?i)^(-?\d+ *[a-z]+ *)*(-?\d+:\d\d(:\d\d(\.\d{1,6}0*)?)?|-?\d+(\.\d{1,6})? *seconds?)?$`)
 	// printedBlob is how DuckDB prints bytes. Any other backslash, as in C:\x41, was not meant as an escape.
-	printedBlob  = regexp.MustCompile(`^([ -\[\]-~]|\\x([0189A-F][0-9A-F]|22|27|5C|7F))*$`)
-	postgresBlob = regexp.MustCompile(`^\\x([0-9a-f]{2}){2,}$`)
+	printedBlob  = lazy.Regexp(`^([ -\[\]-~]|\\x([0189A-F][0-9A-F]|22|27|5C|7F))*$`)
+	postgresBlob = lazy.Regexp(`^\\x([0-9a-f]{2}){2,}$`)
 )
 
 // check gives a value as DuckDB should cast it. DuckDB refuses what is out of range, but would round or cut the rest.

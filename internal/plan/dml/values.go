@@ -7,11 +7,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
@@ -79,10 +79,10 @@ const (
 )
 
 var (
-	nullLiteral   = regexp.MustCompile(`(?i)^null(?:::` + typeName + `)?$`)
-	textLiteral   = regexp.MustCompile(`(?i)^` + quotedText + `(?:::` + typeName + `)?$`)
-	timeLiteral   = regexp.MustCompile(`(?i)^(date|time|timestamp|timestamptz)\s+` + quotedText + `$`)
-	numberLiteral = regexp.MustCompile(`^-?(\d+)(?:\.(\d+))?([eE][-+]?\d{1,2})?$`)
+	nullLiteral   = lazy.Regexp(`(?i)^null(?:::` + typeName + `)?$`)
+	textLiteral   = lazy.Regexp(`(?i)^` + quotedText + `(?:::` + typeName + `)?$`)
+	timeLiteral   = lazy.Regexp(`(?i)^(date|time|timestamp|timestamptz)\s+` + quotedText + `$`)
+	numberLiteral = lazy.Regexp(`^-?(\d+)(?:\.(\d+))?([eE][-+]?\d{1,2})?$`)
 )
 
 // literal gives a text, or nil for NULL, that has an expression's value when it is cast to the type. The type is empty if it is no literal.

@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/plan/rel"
@@ -23,8 +23,8 @@ import (
 
 var (
 	escaper      = strings.NewReplacer("%", "%25", "/", "%2F")
-	wildcards    = regexp.MustCompile(`[^\pL\pN]`)
-	shortNumber  = regexp.MustCompile(`^[-+]?\d{0,40}\.?\d{1,40}([eE][-+]?\d\d?)?$`)
+	wildcards    = lazy.Regexp(`[^\pL\pN]`)
+	shortNumber  = lazy.Regexp(`^[-+]?\d{0,40}\.?\d{1,40}([eE][-+]?\d\d?)?$`)
 	valueClasses = syntax.Set("CONSTANT CAST FUNCTION OPERATOR CASE COLUMN_REF")
 	opposites    = map[string]string{"+": "-", "-": "+", "*": "//"}
 )

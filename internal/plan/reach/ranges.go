@@ -3,12 +3,12 @@ package reach
 // This file tries a condition on a range of times, as a partition of an Iceberg table is, by a few samples of the range.
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 	"braid/internal/plan/workaround"
@@ -20,10 +20,10 @@ var (
 	ofTheDay    = syntax.Set("date year month day dayofmonth dayofweek dayofyear isodow isoyear week weekday weekofyear yearweek quarter dayname monthname last_day")
 	byPart      = syntax.Set("date_trunc datetrunc date_part datepart")
 	partsOfDate = syntax.Set("year quarter month week day dow isodow doy")
-	dateFormat  = regexp.MustCompile(`^([^%]|%-?[YymdjaAbB])*$`)
+	dateFormat  = lazy.Regexp(`^([^%]|%-?[YymdjaAbB])*$`)
 	// timeFormat gives text that sorts as the times do.
-	timeFormat = regexp.MustCompile(`^%Y[^%]?%m[^%]?%d[^%]?%H([^%]?%M([^%]?%S)?)?$`)
-	datePrefix = regexp.MustCompile(`^[0-9-]{1,10}%$`)
+	timeFormat = lazy.Regexp(`^%Y[^%]?%m[^%]?%d[^%]?%H([^%]?%M([^%]?%S)?)?$`)
+	datePrefix = lazy.Regexp(`^[0-9-]{1,10}%$`)
 	sinceEpoch = syntax.Set("epoch epoch_ms epoch_us epoch_ns")
 )
 

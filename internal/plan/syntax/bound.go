@@ -5,15 +5,15 @@ package syntax
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
 // notFinite matches the floats that DuckDB writes although JSON has none such.
-var notFinite = regexp.MustCompile(`"value":(NaN|-?Infinity)`)
+var notFinite = lazy.Regexp(`"value":(NaN|-?Infinity)`)
 
 // BoundPlan is DuckDB's plan for a query, before it is optimized. If DuckDB cannot give one, its flag "error" is set.
 func BoundPlan(ask Ask, sql string) (bound Node, _ error) {

@@ -2,11 +2,11 @@ package syntax
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
@@ -41,7 +41,7 @@ var clockWords = Set("current_timestamp current_date current_time localtimestamp
 // IsClockWord reports whether a folded name reads the clock, unless a column has it.
 func IsClockWord(name string) bool { return clockWords[name] }
 
-var clockNames = regexp.MustCompile(`(?i)\b(` + strings.Join(slices.AppendSeq(slices.Collect(maps.Keys(clocks)), maps.Keys(clocksOfOne)), "|") + `)\b`)
+var clockNames = lazy.Regexp(`(?i)\b(` + strings.Join(slices.AppendSeq(slices.Collect(maps.Keys(clocks)), maps.Keys(clocksOfOne)), "|") + `)\b`)
 
 // MayReadClock is false if a text has no word by which the clock is read.
 func MayReadClock(sql string) bool { return clockNames.MatchString(sql) }

@@ -7,9 +7,9 @@ package syntax
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
@@ -50,8 +50,8 @@ func reach(n Node) string {
 }
 
 var (
-	plainName     = regexp.MustCompile(`^\w+$`)
-	plainOperator = regexp.MustCompile("^[-+*/<>=~!@#%^&|?`\\w]+$")
+	plainName     = lazy.Regexp(`^\w+$`)
+	plainOperator = lazy.Regexp("^[-+*/<>=~!@#%^&|?`\\w]+$")
 )
 
 // refuseUnquoted refuses a name that needs quotes in a place where DuckDB prints none. No such function or operator exists.

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
@@ -19,6 +18,7 @@ import (
 
 	"braid/internal/base/crash"
 	"braid/internal/base/ctxtime"
+	"braid/internal/base/lazy"
 	"braid/internal/base/look"
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
@@ -202,11 +202,11 @@ func readStart(path string) (string, error) {
 
 var (
 	// The first goroutine of a report is the one that crashed. An empty line ends it.
-	firstGoroutine = regexp.MustCompile(`(?m)^goroutine \d+ (.*)((?:\n.+)*)`)
-	driverLabel    = regexp.MustCompile(`driving"?: "?([^@"]+)@(\d+)`)
-	panicLine      = regexp.MustCompile(`(?m)^panic: .{0,200}`)
+	firstGoroutine = lazy.Regexp(`(?m)^goroutine \d+ (.*)((?:\n.+)*)`)
+	driverLabel    = lazy.Regexp(`driving"?: "?([^@"]+)@(\d+)`)
+	panicLine      = lazy.Regexp(`(?m)^panic: .{0,200}`)
 	// A signal from outside, such as SIGQUIT, shows whichever goroutine happened to run.
-	signalLine = regexp.MustCompile(`(?m)^SIG[A-Z]+: `)
+	signalLine = lazy.Regexp(`(?m)^SIG[A-Z]+: `)
 )
 
 // blame finds the driver that a crash report holds responsible. If there is none, the attempt is empty.

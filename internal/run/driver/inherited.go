@@ -11,10 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/period"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
@@ -26,8 +26,8 @@ import (
 const neverRead = " came after an earlier run, and no run since has asked for it"
 
 var (
-	doubtForm   = regexp.MustCompile(`^table (\S+) may lack rows that the job should have read: (.*)$`)
-	missingDate = regexp.MustCompile(`^(?:no site has loaded (.+?)(?: yet.*)?|(.+)` + neverRead + `)$`)
+	doubtForm   = lazy.Regexp(`^table (\S+) may lack rows that the job should have read: (.*)$`)
+	missingDate = lazy.Regexp(`^(?:no site has loaded (.+?)(?: yet.*)?|(.+)` + neverRead + `)$`)
 )
 
 func doubtOf(table string, doubts []string) string {

@@ -6,16 +6,16 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 )
 
-var rejectsForm = regexp.MustCompile(`^table \S+ lacks \d+ rejected lines? in the partitions that the job reads`)
+var rejectsForm = lazy.Regexp(`^table \S+ lacks \d+ rejected lines? in the partitions that the job reads`)
 
 // mostRejectsNotes keeps a running total, which takes over its last run's warnings, from gaining one every night.
 const mostRejectsNotes = 8

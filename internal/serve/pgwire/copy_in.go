@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/lazy"
 )
 
 const binarySignature = "PGCOPY\n\xff\r\n\x00"
@@ -203,7 +203,7 @@ func (f copyFormat) escapes(char, next byte, inQuotes bool) bool {
 	return inQuotes && char == f.escape[0] && (next == f.quote[0] || next == char)
 }
 
-var backslashed = regexp.MustCompile(`(?s)\\([0-7]{1,3}|x[[:xdigit:]]{1,2}|.)`)
+var backslashed = lazy.Regexp(`(?s)\\([0-7]{1,3}|x[[:xdigit:]]{1,2}|.)`)
 
 func (f copyFormat) unescape(raw []byte) []byte {
 	text := []byte{}

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
 	"braid/internal/plan/syntax"
@@ -93,9 +93,9 @@ func membershipOperator(p *parser) string {
 }
 
 // losslessCast is to an array whose elements DuckDB reads as Postgres does.
-var losslessCast = regexp.MustCompile(`^(?i)::\s*(float8|double precision|timestamptz|text|varchar)\s*\[`)
+var losslessCast = lazy.Regexp(`^(?i)::\s*(float8|double precision|timestamptz|text|varchar)\s*\[`)
 
-var arrayCast = regexp.MustCompile(`^(?i)::\s*[\w.]+( precision| varying)?(\([\d, ]*\))?\s*\[\s*\]`)
+var arrayCast = lazy.Regexp(`^(?i)::\s*[\w.]+( precision| varying)?(\([\d, ]*\))?\s*\[\s*\]`)
 
 // arrayLiteral reads a string such as '{a,b}' inside ANY or ALL, or before a cast to an array. psycopg2 writes an empty list so.
 func arrayLiteral(p *parser) string {
@@ -120,7 +120,7 @@ func arrayLiteral(p *parser) string {
 
 var (
 	timeFields = strings.NewReplacer("YYYY", "%Y", "MM", "%m", "DD", "%d", "HH24", "%H", "MI", "%M", "SS", "%S", "US", "%f")
-	timeFormat = regexp.MustCompile(`^(YYYY|MM|DD|HH24|MI|SS|US|[-/ :.])+$`)
+	timeFormat = lazy.Regexp(`^(YYYY|MM|DD|HH24|MI|SS|US|[-/ :.])+$`)
 )
 
 // timeLiteral reads TO_DATE('2027-01-04', 'YYYY-MM-DD') or the same with TO_TIMESTAMP, as BI tools
@@ -358,7 +358,7 @@ func changeableStrings(query string) []word {
 	return all
 }
 
-var quotedText = regexp.MustCompile(`^(?:'([^']*)'|[eE]'([^'\\]*)'|\$\w*\$([^$]*)\$\w*\$)$`)
+var quotedText = lazy.Regexp(`^(?:'([^']*)'|[eE]'([^'\\]*)'|\$\w*\$([^$]*)\$\w*\$)$`)
 
 // unquoted gives the text of a word that is a string without escapes, and otherwise "".
 func unquoted(word string) string {

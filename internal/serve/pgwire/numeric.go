@@ -3,10 +3,10 @@ package pgwire
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"braid/internal/base/lazy"
 	"braid/internal/plan/syntax"
 	"braid/internal/serve/pgwire/value"
 )
@@ -71,11 +71,11 @@ func widenFloats(sql string, floats []word) string {
 
 var nestedTypes = syntax.Set("struct row map union")
 
-var numericName = regexp.MustCompile(`(^|\.\s*)"?(numeric|decimal|dec)"?$`)
+var numericName = lazy.Regexp(`(^|\.\s*)"?(numeric|decimal|dec)"?$`)
 
 func placesOf(number string) int { return value.Scale(strings.ReplaceAll(number, "_", "")) }
 
-var numberOrCast = regexp.MustCompile(`^(::|(\d[\d_]*\.?[\d_]*|\.\d[\d_]*)([eE][+-]?\d+)?)`)
+var numberOrCast = lazy.Regexp(`^(::|(\d[\d_]*\.?[\d_]*|\.\d[\d_]*)([eE][+-]?\d+)?)`)
 
 // castWords gives words in lower case, of which a number, a qualified name, "::" and "double precision" are one each.
 func castWords(sql string) (words []word) {

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/kernel"
 	"braid/internal/plan/syntax"
@@ -159,7 +159,7 @@ func mayCallMacro(err error) bool {
 	return kernel.ClassOf(err) == kernel.Query && unknownFunction.MatchString(err.Error())
 }
 
-var unknownFunction = regexp.MustCompile(`^Catalog Error: .*Function with name|^a job may not call`)
+var unknownFunction = lazy.Regexp(`^Catalog Error: .*Function with name|^a job may not call`)
 
 // inspect checks the token first, since a query that stays on the node may never show it to the API.
 func (s *session) inspect(ctx context.Context, sql string) (catalog.Reads, error) {

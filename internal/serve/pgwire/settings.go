@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/base/lazy"
 	"braid/internal/plan/syntax"
 )
 
@@ -185,7 +185,7 @@ func onOrOff(value string) (string, error) {
 	return oneOf("it is on or off", "off", "false", "no", "0")(value)
 }
 
-var durationForm = regexp.MustCompile(`^(\d{1,9}) ?(ms|s|min|h|)$`)
+var durationForm = lazy.Regexp(`^(\d{1,9}) ?(ms|s|min|h|)$`)
 
 func duration(value string) (string, error) {
 	switch parts := durationForm.FindStringSubmatch(value); {
@@ -206,10 +206,10 @@ func (s settings) searchPath() []string {
 }
 
 var (
-	utc = regexp.MustCompile(`(?i)^((Etc/)?(UTC|UCT|GMT|Universal|Zulu|Greenwich)|Z|(UTC|GMT|Etc/GMT)?[+-]?0+(:00)?)$`)
+	utc = lazy.Regexp(`(?i)^((Etc/)?(UTC|UCT|GMT|Universal|Zulu|Greenwich)|Z|(UTC|GMT|Etc/GMT)?[+-]?0+(:00)?)$`)
 	// offset is a whole number of hours. Alone that is east of Greenwich; with a prefix or minutes it is
 	// POSIX's, and west. Postgres reads them so, and JDBC turns its sign round to match.
-	offset = regexp.MustCompile(`(?i)^(UTC|GMT)?([+-]?\d\d?)(:00)?$`)
+	offset = lazy.Regexp(`(?i)^(UTC|GMT)?([+-]?\d\d?)(:00)?$`)
 )
 
 // zoneName gives a zone's name in the tz database, on which Go and DuckDB agree.
@@ -231,7 +231,7 @@ func zoneName(value string) (string, error) {
 }
 
 // option is one setting in libpq's `options`, where a backslash escapes a space.
-var option = regexp.MustCompile(`(?:-c\s*|--)([\w.-]+)=((?:\\.|\S)*)`)
+var option = lazy.Regexp(`(?:-c\s*|--)([\w.-]+)=((?:\\.|\S)*)`)
 
 // startingSettings takes the settings that a client gives as it connects.
 func startingSettings(parameters map[string]string) (settings, error) {

@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +21,7 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/serve/pgwire/catalog"
@@ -93,7 +93,7 @@ func plainValue(sql string) (literal string, casts []string, ok bool) {
 	return literal, casts[1:], literal != "" && casts[0] == ""
 }
 
-var bareValue = regexp.MustCompile(`^(?i)(-?\d+(\.\d+)?(e[+-]?\d+)?|true|false|null)`)
+var bareValue = lazy.Regexp(`^(?i)(-?\d+(\.\d+)?(e[+-]?\d+)?|true|false|null)`)
 
 // families joins the names of types that read a text as the same value, wherever both can hold it.
 var families = func() map[string]string {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"braid/api"
 	"braid/internal/base/bundle"
 	"braid/internal/base/ddl"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/decide/access"
 	"braid/internal/ledger"
@@ -32,7 +32,7 @@ import (
 var (
 	errNoPrograms = connect.NewError(connect.CodeFailedPrecondition,
 		errors.New("programs are off, and Python functions with them; an operator can allow both with `programs: true` in every node's configuration"))
-	pythonVersion = regexp.MustCompile(`^3\.\d{1,3}$`)
+	pythonVersion = lazy.Regexp(`^3\.\d{1,3}$`)
 )
 
 // environments adds the handlers for those.

@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"unicode/utf8"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/lazy"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 )
 
 // validName fits a file name and a command line, and has no other meaning in either.
 // A count in the pattern would cost every process 5 MB to compile.
-var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.=+@-]*$`)
+var validName = lazy.Regexp(`^[\pL\pN_][\pL\pN_.=+@-]*$`)
 
 func checkName(what, name string) error {
 	if !validName.MatchString(name) || utf8.RuneCountInString(name) > 128 {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"braid/api"
 	"braid/internal/base/crash"
 	"braid/internal/base/ddl"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/decide/permit"
 	"braid/internal/run/driver"
@@ -33,7 +33,7 @@ import (
 const maxRequestID, maxSearchPath = 256, 256
 
 // zoneName is the form of a time zone's name. The planner finds out whether there is such a zone.
-var zoneName = regexp.MustCompile(`^[A-Za-z][\w/+-]{0,63}$`)
+var zoneName = lazy.Regexp(`^[A-Za-z][\w/+-]{0,63}$`)
 
 // Submit costs one round of consensus: it plans against the nearest voter's
 // tables, and the write that records the job proves that they were current.

@@ -6,10 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/lazy"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 	"braid/internal/plan/dml"
@@ -89,7 +89,7 @@ func (d *definer) probe(ctx context.Context, p *preparer) (plan.Query, error) {
 	return driver.Query(spec, query.tables), err
 }
 
-var position = regexp.MustCompile(`\s*\nLINE \d+:.*\n *\^+\s*$`)
+var position = lazy.Regexp(`\s*\nLINE \d+:.*\n *\^+\s*$`)
 
 // withoutPosition takes the excerpt of SQL out of a write's refusal, since that shows a query which the user did not write.
 func withoutPosition(err error) error {

@@ -10,11 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
+
+	"braid/internal/base/lazy"
 )
 
 const avroMagic, avroSyncSize = "Obj\x01", 16
@@ -104,9 +105,9 @@ func weighBlock(name, codec string, block []byte, a *allowance) error {
 }
 
 var (
-	nameInUse = regexp.MustCompile(`"name"\s*:\s*("(?:[^"\\]|\\.)*")`)
+	nameInUse = lazy.Regexp(`"name"\s*:\s*("(?:[^"\\]|\\.)*")`)
 	// plainName has the dot for a record's namespace.
-	plainName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.]*$`)
+	plainName = lazy.Regexp(`^[A-Za-z_][A-Za-z0-9_.]*$`)
 )
 
 // withPlainNames renames the fields that the library refuses for their names, such as größe. Avro's

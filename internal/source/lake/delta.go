@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/big"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 )
 
@@ -139,7 +139,7 @@ var (
 		"string": "VARCHAR", "long": "BIGINT", "integer": "INTEGER", "short": "SMALLINT", "byte": "TINYINT", "float": "FLOAT", "double": "DOUBLE",
 		"boolean": "BOOLEAN", "binary": "BLOB", "date": "DATE", "timestamp": withZone, "timestamp_ntz": "TIMESTAMP",
 	}
-	decimalType = regexp.MustCompile(`(?i)^decimal\(\s*(\d+),\s*(\d+)\s*\)$`)
+	decimalType = lazy.Regexp(`(?i)^decimal\(\s*(\d+),\s*(\d+)\s*\)$`)
 )
 
 func (t *deltaTable) field(name string, typ *deltaType) (f piece.Field, err error) {
@@ -270,7 +270,7 @@ func parseTime(text string) (time.Time, bool) {
 	return time.Time{}, false
 }
 
-var decimalValue = regexp.MustCompile(`^[+-]?\d{0,99}(\.\d{0,99})?([eE][+-]?\d{1,2})?$`)
+var decimalValue = lazy.Regexp(`^[+-]?\d{0,99}(\.\d{0,99})?([eE][+-]?\d{1,2})?$`)
 
 // parseDecimal also gives the scale of the type. It refuses a text that could ask for gigabytes of digits.
 func parseDecimal(text, typ string) (value *big.Rat, scale int, ok bool) {

@@ -18,13 +18,13 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/source/origin"
 )
@@ -181,9 +181,9 @@ func (l *deltaLog) lastMetadata(ctx context.Context) (last action, err error) {
 }
 
 var (
-	commitName = regexp.MustCompile(`^(\d{20})\.json$`)
+	commitName = lazy.Regexp(`^(\d{20})\.json$`)
 	// A checkpoint is one file, or so many parts, or a file with a UUID.
-	checkpointName = regexp.MustCompile(`^(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})\.parquet|\.parquet|\.[0-9a-fA-F-]{36}\.(?:parquet|json))$`)
+	checkpointName = lazy.Regexp(`^(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})\.parquet|\.parquet|\.[0-9a-fA-F-]{36}\.(?:parquet|json))$`)
 )
 
 // list finds the checkpoint, and returns the commits after it, the newest first.
@@ -399,7 +399,7 @@ func (l *deltaLog) addCheckpoint(ctx context.Context, add func(action) error) er
 	return nil
 }
 
-var absolute = regexp.MustCompile(`^(/|[A-Za-z][A-Za-z0-9+.-]*:/)`)
+var absolute = lazy.Regexp(`^(/|[A-Za-z][A-Za-z0-9+.-]*:/)`)
 
 // resolve reads a URI of the log, which may be relative to a folder.
 func resolve(location, folder, uri string) (string, error) {

@@ -7,16 +7,16 @@ import (
 	"bytes"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"braid/internal/base/lazy"
 	"braid/internal/source/origin"
 )
 
 // Spark puts a dot before the counter of a partition's files, where other writers put a dash. A checkpoint has no other sign of the writer.
-var sparkFileName = regexp.MustCompile(`^part-.*\.c\d{3,}\.`)
+var sparkFileName = lazy.Regexp(`^part-.*\.c\d{3,}\.`)
 
 func isBySpark(commit []action) bool {
 	return slices.ContainsFunc(commit, func(a action) bool {

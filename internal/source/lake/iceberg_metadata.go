@@ -10,13 +10,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/apache/iceberg-go"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/source/origin"
 )
@@ -128,10 +128,10 @@ const metadataSuffix, hintName = `(?:\.gz)?\.metadata\.json(?:\.gz)?$`, "version
 
 var (
 	// metadataName matches the two ways to number metadata files: v3, and 00003-UUID.
-	metadataName = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[0-9a-f-]{36})` + metadataSuffix)
+	metadataName = lazy.Regexp(`^(?:v(\d+)|(\d+)-[0-9a-f-]{36})` + metadataSuffix)
 	// notCommitted matches a hidden file, and a writer's draft, which is named by a UUID alone.
-	notCommitted = regexp.MustCompile(`^[._]|^[0-9a-f-]{36}` + metadataSuffix)
-	anyMetadata  = regexp.MustCompile(metadataSuffix)
+	notCommitted = lazy.Regexp(`^[._]|^[0-9a-f-]{36}` + metadataSuffix)
+	anyMetadata  = lazy.Regexp(metadataSuffix)
 )
 
 func metadataNumber(name string) int {

@@ -4,13 +4,13 @@ package lake
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/apache/iceberg-go"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
@@ -27,7 +27,7 @@ var (
 		"UUID": primitives.UUID, "BLOB": primitives.Binary, "DATE": primitives.Date, "TIME": primitives.Time, withZone: primitives.TimestampTz,
 		"TIMESTAMP": primitives.Timestamp, "TIMESTAMP_S": primitives.Timestamp, "TIMESTAMP_MS": primitives.Timestamp,
 	}
-	enumType = regexp.MustCompile(`(?s)^ENUM\(.*\)$`)
+	enumType = lazy.Regexp(`(?s)^ENUM\(.*\)$`)
 )
 
 // structOf gives Iceberg's fields for columns, without IDs.

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"braid/internal/base/ddl"
+	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
 	"braid/internal/kernel"
@@ -181,7 +182,7 @@ func (d *database) fill(relations []Relation, path []string) error {
 }
 
 // sameInPostgres matches the types whose name in the catalog means that very type in a cast.
-var sameInPostgres = regexp.MustCompile(`^(JSON|(BOOLEAN|BLOB|UUID|VARCHAR|SMALLINT|INTEGER|BIGINT|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)|DATE|INTERVAL|` +
+var sameInPostgres = lazy.Regexp(`^(JSON|(BOOLEAN|BLOB|UUID|VARCHAR|SMALLINT|INTEGER|BIGINT|FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)|DATE|INTERVAL|` +
 	`TIME(STAMP)?( WITH TIME ZONE)?)(\[\])?|VARCHAR COLLATE .*)$`)
 
 // remark gives a column's true type as its comment, unless that is the type that clients see. dbt declares new columns by it.

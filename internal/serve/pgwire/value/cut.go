@@ -1,12 +1,13 @@
 package value
 
 import (
-	"regexp"
 	"slices"
+
+	"braid/internal/base/lazy"
 )
 
 // plainTime is a date or a timestamp that DuckDB reads as Postgres does.
-var plainTime = regexp.MustCompile(`^\d{4}-\d\d-\d\d([ T]\d\d:\d\d:\d\d(\.\d+)?)?$`)
+var plainTime = lazy.Regexp(`^\d{4}-\d\d-\d\d([ T]\d\d:\d\d:\d\d(\.\d+)?)?$`)
 
 // CutsList reports whether an array in Postgres's text may lose something as the type that is needed, which a wider
 // column would keep. It is false unless the elements can stand as plain strings instead.

@@ -4,29 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"braid/internal/base/lazy"
 	"braid/internal/base/sqltext"
 )
 
 var (
 	// withOffset is a date, a time or both, and an offset from UTC. JDBC sends all of these
 	// so, without a type, and counts on the server to ignore the offset where the type has none.
-	withOffset = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d|(?:\d{4,}-\d\d-\d\d[ T])?\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})$`)
+	withOffset = lazy.Regexp(`^(\d{4,}-\d\d-\d\d|(?:\d{4,}-\d\d-\d\d[ T])?\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})$`)
 	// withEra is any of those that has a date, with BC after its date or at its end.
-	withEra      = regexp.MustCompile(`^(?i)(\d{4,}-\d\d-\d\d)(.*) BC(.*)$`)
-	onlyDate     = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d) ?(Z|[+-][\d:]+)$`)
-	halfDay      = regexp.MustCompile(`(?i)\d:\d\d(\.\d+)? ?[AP]M$`)
-	decimal      = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
-	fraction     = regexp.MustCompile(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
-	noValues     = regexp.MustCompile(`^\{(NULL(,NULL)*)?\}$`)
-	severalBytes = regexp.MustCompile(`(^|"\\)\\x([[:xdigit:]]{2}){2,}("|$)`)
-	hexBytes     = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
+	withEra      = lazy.Regexp(`^(?i)(\d{4,}-\d\d-\d\d)(.*) BC(.*)$`)
+	onlyDate     = lazy.Regexp(`^(\d{4,}-\d\d-\d\d) ?(Z|[+-][\d:]+)$`)
+	halfDay      = lazy.Regexp(`(?i)\d:\d\d(\.\d+)? ?[AP]M$`)
+	decimal      = lazy.Regexp(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
+	fraction     = lazy.Regexp(`^\s*[+-]?((\d[\d_]*\.[\d_]*|\.\d[\d_]*)([eE][+-]?\d{1,3})?|\d[\d_]*[eE][+-]?\d{1,3})\s*$`)
+	noValues     = lazy.Regexp(`^\{(NULL(,NULL)*)?\}$`)
+	severalBytes = lazy.Regexp(`(^|"\\)\\x([[:xdigit:]]{2}){2,}("|$)`)
+	hexBytes     = lazy.Regexp(`^\\x([[:xdigit:]]{2})*$`)
 )
 
 // MayChange reports whether DuckDB, unlike Postgres, might change a string's value as it converts it to
@@ -117,10 +117,10 @@ func (k Kind) SQL() string {
 	return typ
 }
 
-var subMicroseconds = regexp.MustCompile(`:\d\d\.\d{7}`)
+var subMicroseconds = lazy.Regexp(`:\d\d\.\d{7}`)
 
 // timeOfDay finds a date that is followed by a time other than midnight.
-var timeOfDay = regexp.MustCompile(`^\d{4,}-\d\d-\d\d[ T][0:.]*[1-9]`)
+var timeOfDay = lazy.Regexp(`^\d{4,}-\d\d-\d\d[ T][0:.]*[1-9]`)
 
 // For gives the kind whose literals suit the type of DuckDB's that a query needs, where Postgres has none like it.
 // A time keeps nanoseconds only if the value has any, since others may need the wider range of years.
@@ -304,8 +304,8 @@ func (d *Decoder) asText(t *Type, value []byte) ([]byte, error) {
 
 var (
 	errNotArray  = errors.New("it is not an array of one dimension")
-	arrayElement = regexp.MustCompile(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s](?:[^"\\{},]*[^"\\{},\s])?))\s*([,}])`)
-	escaped      = regexp.MustCompile(`(?s)\\(.)`)
+	arrayElement = lazy.Regexp(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^"\\{},\s](?:[^"\\{},]*[^"\\{},\s])?))\s*([,}])`)
+	escaped      = lazy.Regexp(`(?s)\\(.)`)
 )
 
 // List writes an array in Postgres's text as a list of DuckDB's, given the literal for each element's text.
