@@ -5,6 +5,7 @@ A fold needs a closed hour. So the whole cluster restarts with a binary whose cl
 
 import re
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -33,21 +34,28 @@ def pass_an_hour(lab: Any, nemesis: Any) -> None:
     lab.record("hour passed", lab.now())
 
 
-def ambush(lab: Any, nemesis: Any) -> None:
-    """Strikes each site's lead once, within moments of its beginning a fold, and once as it takes a load out of one."""
+def new_lines(lab: Any, goes_on: Callable[[], bool]) -> Iterator[tuple[str, str]]:
+    """Yields what each node logs from now on, within moments."""
     logs = {node: lab.root / "logs" / f"{node}.log" for node in lab.world.nodes()}
-    seen, struck, until = {node: log.stat().st_size for node, log in logs.items()}, set(), lab.now() + AMBUSH_S
-    while lab.now() < until:
+    seen = {node: log.stat().st_size for node, log in logs.items()}
+    while goes_on():
         time.sleep(0.01)
         for node, log in logs.items():
             with log.open("rb") as lines:
                 lines.seek(seen[node])
                 seen[node] += len(new := lines.read())
-            site, found = node.split("/")[0], MERGE.search(new.decode(errors="replace"))
-            if found and (site, merge := "fold" if found[1] == "1" else "separation") not in struck:
-                struck.add((site, merge))
-                strike(nemesis, node, merge)
-                until += 10
+            yield node, new.decode(errors="replace")
+
+
+def ambush(lab: Any, nemesis: Any) -> None:
+    """Strikes each site's lead once, within moments of its beginning a fold, and once as it takes a load out of one."""
+    struck: set[tuple[str, str]] = set()
+    until = lab.now() + AMBUSH_S
+    for node, text in new_lines(lab, lambda: lab.now() < until + 10 * len(struck)):
+        site, found = node.split("/")[0], MERGE.search(text)
+        if found and (site, merge := "fold" if found[1] == "1" else "separation") not in struck:
+            struck.add((site, merge))
+            strike(nemesis, node, merge)
 
 
 def strike(nemesis: Any, node: str, merge: str) -> None:

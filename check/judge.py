@@ -12,8 +12,10 @@ from collections import Counter, defaultdict
 from datetime import date, datetime
 from pathlib import Path
 
+import balances
 import deletes
 import disks
+import gateways
 import regions
 import streams
 import writes
@@ -921,7 +923,7 @@ CHECKS = [
     removal_loses_no_copy, one_full_disk_stops_no_load, nothing_stands_still, tills_follow_their_steps,
     reports_are_true, nothing_outlives_the_lab, refused_loads_hold_jobs, no_clock_misdates_a_job,
     windows_are_current, direct_reads_are_whole, *writes.CHECKS, *deletes.CHECKS, *regions.CHECKS,
-    *streams.CHECKS,
+    *streams.CHECKS, balances.balances_follow_their_statements, gateways.shared_links_lose_nothing,
 ]  # fmt: skip
 
 

@@ -10,10 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 import ailments
 import archive
 import asking
+import balances
 import disks
 import errands
 import folds
 import followers
+import gateways
 import heirs
 import intern
 import lake
@@ -43,6 +45,7 @@ from upkeep import Operator, done
 from world import World
 
 LONG_CUT = 80  # Seconds: time for a drop, and then for a download to use up its default patience.
+AMBUSH = 100  # Seconds in which faults fall only as a compaction begins, or as gateways share a link.
 # For each of the further requests that has a client of its own: what it needs first, and its task.
 REQUESTS = {
     "folders": (nights.prepare, nights.night),
@@ -90,6 +93,7 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal, extras, earlier
         for path, attempts in traces(logs).items():
             lab.record("trace", lab.now(), path=path, attempts=sorted(attempts))
         lab.record("folded", lab.now(), count=sum(text.count(folds.FOLDED) for text in logs.values()))
+        lab.record("moves", lab.now(), jobs=balances.moves(list(logs.values())))
         lab.record("audit log", lab.now(), reads=audited_reads(logs))
 
 
@@ -181,13 +185,19 @@ class Run:
         self.only_with("shippers", shippers.prepare, self.renew_patience)
         hours = folds.HOURS if "folds" in self.world.extras else 0
         self.only_with("python", scorers.prepare)
+        self.only_with("compactions", balances.prepare)
+        self.only_with("gateways", gateways.prepare, self.renew_patience)
         crews = {"shippers": shippers.CREW, "folds": folds.CREW, "followers": followers.CREW, "rejects": [[shippers.count_rejects]], "python": scorers.CREW}
+        crews |= {"compactions": balances.CREW, "gateways": gateways.CREW}
         with self.under_load([tasks for extra, crew in crews.items() if extra in self.world.extras for tasks in crew]):
             for _ in range(hours):
                 self.nemesis.rounds(faults // hours, only, lambda: False)
                 folds.pass_an_hour(self.lab, self.nemesis)
                 folds.ambush(self.lab, self.nemesis)
             self.nemesis.rounds(faults // (hours or 1), only, lambda: False)
+            for extra, ambush in {"compactions": balances.ambush, "gateways": gateways.ambush}.items():
+                if extra in self.world.extras:
+                    ambush(self.lab, self.nemesis, AMBUSH)
 
     def strike_shippers(self):
         self.only_with("dark-loads", await_all_nodes)
@@ -202,8 +212,10 @@ class Run:
         for function in scorers.FUNCTIONS:
             self.only_with("python", writers.define, f"DROP FUNCTION {function}")
         self.only_with("python", Client.ask, "environment", "remove", "default")
+        for table in balances.TABLES:
+            self.only_with("compactions", writers.define, f"DROP TABLE {table}")
         self.only_with("shippers", shippers.drop)
-        for table in ("trips", "trucks", "tolls", "scans", FOLLOWED):  # The lab has loaded the first four.
+        for table in ("trips", "trucks", "tolls", "scans", FOLLOWED, gateways.TABLE):  # The lab has loaded the first four.
             self.client.ask("drop", "--table", table)
         self.await_disks("all dropped", self.world.nodes(), disks.leftovers, under="**")
 
@@ -380,6 +392,7 @@ class Run:
         self.only_with("residency", residents.audit)
         self.only_with("shippers", shippers.audit)
         self.only_with("rejects", shippers.count_rejects)
+        self.only_with("compactions", balances.audit)
         self.await_disks("healed", self.world.nodes(), disks.short_of_copies)
         if "two-sites" not in self.world.extras:
             self.await_voters()

@@ -26,6 +26,8 @@ REQUIRED = {
     "followers": ["followers killed", "followed logs counted in full"],
     "rejects": ["counts of rejected lines"],
     "python": ["jobs with Python functions"],
+    "compactions": ["compactions of balances that finished", "faults as a compaction began", "reads of balances (join)"],
+    "gateways": ["jobs that filled fast links", "faults as a link's sharing began"],
     "restore": ["restores"],
     "residency": [
         "restricted reads served in the region",

@@ -3,7 +3,9 @@
 import re
 from datetime import datetime
 
+import balances
 import deletes
+import gateways
 import proofs
 import regions
 import streams
@@ -116,6 +118,8 @@ def reached(history):
     yield from deletes.reached(history)
     yield from regions.reached(history)
     yield from streams.reached(history)
+    yield from balances.reached(history)
+    yield from gateways.reached(history)
     yield from proofs.direct_reads(history)
 
 

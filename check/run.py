@@ -28,7 +28,7 @@ GROUPS = {
     "nothing": [],
 }
 EXTRAS = list(dict.fromkeys(extra for group in GROUPS.values() for extra in group))
-EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone", "folds", "restore", "followers", "rejects", "python"]
+EXTRAS += ["two-sites", "wipe-during-removal", "tills", "heir-tills", "watch", "shippers", "dark-loads", "alone", "folds", "restore", "followers", "rejects", "python", "compactions", "gateways"]
 
 
 def extras(text):
@@ -39,8 +39,8 @@ def extras(text):
         raise argparse.ArgumentTypeError("of the features, a run with two sites has only writers")
     if chosen & {"dark-loads", "alone"} and "shippers" not in chosen:
         raise argparse.ArgumentTypeError("dark-loads and alone go with shippers")
-    if chosen & {"folds", "restore", "followers", "rejects", "python"} and "alone" not in chosen:
-        raise argparse.ArgumentTypeError("folds, restore, followers, rejects and python go with alone")
+    if chosen & {"folds", "restore", "followers", "rejects", "python", "compactions", "gateways"} and "alone" not in chosen:
+        raise argparse.ArgumentTypeError("folds, restore, followers, rejects, python, compactions and gateways go with alone")
     return chosen
 
 

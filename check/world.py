@@ -55,12 +55,14 @@ class World:
             sizes = dict(list(sizes.items())[:2])
         if extras and max(sizes.values()) == 1:
             sizes[SITES[0]] = 3  # Only such a site can do without a sick node.
+        if "gateways" in extras:
+            sizes = dict.fromkeys(SITES[:3], 3)
         self.members = [f"{site}/{i}" for site, size in sizes.items() for i in range(size)]
         self.holders = sorted(draw.sample(list(self.sites), len(self.sites) - (draw.random() < 0.6)))
         self.toll_site = draw.choice(self.holders)
         self.trips = {site: draw.randint(8_000, 40_000) for site in self.holders}
         self.links = {
-            pair: {"mbps": draw.choice([100] if "python" in extras else [8, 15, 40, 100]), "rtt_ms": draw.choice([10, 40, 80, 160])}
+            pair: {"mbps": draw.choice([300] if "gateways" in extras else [100] if "python" in extras else [8, 15, 40, 100]), "rtt_ms": draw.choice([10, 40, 80, 160])}
             for pair in itertools.combinations(self.sites, 2)
         }
         # In splits. One site has far more than the rest, which have mapped long before it has.
