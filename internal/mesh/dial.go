@@ -31,19 +31,13 @@ var errNotListening = errors.New("the node is not running")
 // Dial connects to a service of any node: directly if it can, else through a
 // gateway or other sites. TLS runs from end to end either way. The mesh breaks
 // the connection if its path fails, or if it is a detour that is no longer needed.
+// It waits its turn among this node's dials to that service (handshakes.go).
 func (m *Mesh) Dial(ctx context.Context, node piece.Node, service string) (net.Conn, error) {
-	c, p, err := m.dial(ctx, node, service, true)
-	if err != nil {
-		return nil, err
-	}
-	if node.Site() != m.Self().Site() {
-		m.watchPath(c, p)
-	}
-	return c, nil
+	return m.dialer.dial(ctx, nil, dialTarget{node, service})
 }
 
 // DialDirect is Dial over the link between the two sites only. Noticing that
-// the link has failed is left to the caller.
+// the link has failed is left to the caller, as is limiting its handshakes.
 func (m *Mesh) DialDirect(ctx context.Context, node piece.Node, service string) (net.Conn, error) {
 	c, _, err := m.dial(ctx, node, service, false)
 	if err != nil {
@@ -59,6 +53,12 @@ func WhenConnected(ctx context.Context, connected func()) context.Context {
 	return context.WithValue(ctx, connectedKey{}, connected)
 }
 
+func tellConnected(ctx context.Context) {
+	if connected, asked := ctx.Value(connectedKey{}).(func()); asked {
+		connected()
+	}
+}
+
 type refusal struct {
 	service string
 	err     error
@@ -67,11 +67,11 @@ type refusal struct {
 
 func (m *Mesh) dial(ctx context.Context, node piece.Node, service string, detours bool) (*conn, path, error) {
 	if m.onDuty().Err() != nil && m.ctx.Err() == nil {
-		return nil, nil, fmt.Errorf("dial %s for %s: %w: %w", node, service, ErrUnreachable, errAside)
+		return nil, nil, dialTarget{node, service}.unreachable(errAside)
 	}
 	limit := dialLimit
-	if detours && !m.Reachable(node.Site()) {
-		limit = darkLimit
+	if detours {
+		limit = m.dialer.limit(node)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("no answer in %v", limit))
 	defer cancel()
@@ -90,7 +90,7 @@ func (m *Mesh) dial(ctx context.Context, node piece.Node, service string, detour
 		}
 	}
 	if won.err != nil {
-		return nil, nil, fmt.Errorf("dial %s for %s: %w: %w", node, service, ErrUnreachable, won.err)
+		return nil, nil, dialTarget{node, service}.unreachable(won.err)
 	}
 	return won.conn, won.path, nil
 }
@@ -205,9 +205,7 @@ func (m *Mesh) open(ctx context.Context, p path) (*socket, net.Conn, error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
-	if connected, asked := ctx.Value(connectedKey{}).(func()); asked {
-		connected()
-	}
+	tellConnected(ctx)
 	s := m.newSocket(raw)
 	if len(p) == 1 {
 		return s, s, nil

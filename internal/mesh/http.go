@@ -51,16 +51,7 @@ func (m *Mesh) startHTTP() {
 			return context.WithValue(ctx, visitorKey{}, visitorOf(c))
 		},
 	})
-	m.client = &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			name, site, _ := strings.Cut(strings.TrimSuffix(addr, ":80"), ".")
-			return m.Dial(ctx, piece.Node(site+"/"+name), httpService)
-		},
-		DisableCompression:  true,
-		IdleConnTimeout:     idleLimit,
-		MaxIdleConns:        64, // each holds about 50 kB at both ends
-		MaxIdleConnsPerHost: 8,
-	}}
+	m.client = newClient(m.dialer)
 }
 
 func (m *Mesh) serveHTTP(l net.Listener, server *http.Server) {
@@ -113,7 +104,7 @@ func Serve[Req, Res any](m *Mesh, method string, answer func(context.Context, *R
 }
 
 // Call calls a method of a node, once. Give the context a deadline: a node
-// that is paused never answers.
+// that is paused never answers. The handler's context gets that deadline too.
 func Call[Req, Res any](ctx context.Context, m *Mesh, node piece.Node, method string, request *Req) (*Res, error) {
 	compression := connect.WithSendGzip()
 	if node.Site() == m.Self().Site() {
@@ -121,7 +112,7 @@ func Call[Req, Res any](ctx context.Context, m *Mesh, node piece.Node, method st
 	}
 	client := connect.NewClient[Req, Res](m.client, m.URL(node)+procedure(method), compression,
 		connect.WithCodec(Codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove))
-	response, err := client.CallUnary(ctx, connect.NewRequest(request))
+	response, err := callUnary(ctx, client, request, node.Site() == m.Self().Site())
 	if err != nil {
 		return nil, fmt.Errorf("call %s at %s: %w", method, node, err)
 	}

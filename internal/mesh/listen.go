@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 	"braid/internal/base/pki"
 )
 
@@ -93,7 +94,7 @@ func (m *Mesh) admit(s *socket) {
 		SessionTicketsDisabled: true,
 	})
 	if err := secure.HandshakeContext(ctx); err != nil {
-		m.log.Debug("handshake failed", "from", s.RemoteAddr(), "err", err)
+		m.failed.note(s.RemoteAddr(), offered, err)
 		s.Close()
 		return
 	}
@@ -130,10 +131,18 @@ func (m *Mesh) admit(s *socket) {
 	m.versions.noteMatch(c.peer)
 	_, service := parseProtocol(state.NegotiatedProtocol)
 	if l := m.service(service); l != nil {
+		if provesPort(m.Self(), c.peer, service) {
+			m.servedNeighbour.Store(true)
+		}
 		l.offer(c)
 	} else {
 		c.Close()
 	}
+}
+
+// provesPort reports whether a connection shows that neighbours reach a node's port. A question of health may have come by way of another site.
+func provesPort(self, peer piece.Node, service string) bool {
+	return peer.Site() == self.Site() && peer != self && service != healthService
 }
 
 // Postgres gives the connections that begin as a Postgres client's do. They have

@@ -88,6 +88,7 @@ type Mesh struct {
 	handshakes, strangers    *lobby
 	accounts                 accounts
 	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
+	dialer                   *dialer
 	asker                    asker
 	complaints               rate.Sometimes
 	versions                 *Versions
@@ -96,6 +97,8 @@ type Mesh struct {
 	doubts                   chan doubt      // for checkDialling
 	refusers                 chan piece.Node // for askRefusers
 	called                   atomic.Bool     // a neighbour has connected since checkDialling last looked
+	servedNeighbour          atomic.Bool     // a neighbour has been served since checkPort last looked
+	failed                   failedHandshakes
 
 	mu         sync.Mutex
 	services   map[string]*listener
@@ -134,6 +137,7 @@ func Start(config Config) (*Mesh, error) {
 		return nil, fmt.Errorf("start %s: %w", m.Self(), ErrRemoved)
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.dialer = &dialer{mesh: m, queues: map[dialTarget]*dialQueue{}}
 	m.startHTTP()
 	m.serveConns(tunnelService, m.relay)
 	m.serveConns(healthService, m.answerHealth)
@@ -141,6 +145,7 @@ func Start(config Config) (*Mesh, error) {
 	AcceptStreams(m, followService, m.serveFollower)
 	AcceptStreams(m, linkService, m.serveLink)
 	m.tasks.Go(m.acceptAll)
+	m.tasks.Go(func() { m.failed.report(m.ctx, m.log) })
 	m.tasks.Go(m.takePart)
 	m.tasks.Go(m.breakStuckConns)
 	m.tasks.Go(m.rememberPeers)

@@ -53,7 +53,9 @@ func (m *Mesh) checkPort() {
 			})
 			m.consult(m.ctx, unable, healthQuestion{Doubt: &doubt{Vouched: vouched}})
 		}
-		if len(answers) == 0 || vouched {
+		// An overloaded node's port turns some connections away, knocks among them, while it takes others.
+		served := m.servedNeighbour.Swap(false) && failed > 0 // the first check may be long after the port closed
+		if len(answers) == 0 || vouched || served {
 			failed, pause = 0, portEvery
 			m.StandAside(closedPort, "")
 		} else if failed, pause = failed+1, recheckEvery; failed >= strikes {
