@@ -172,7 +172,7 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 			select {
 			case <-ctx.Done():
 				return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
-			case <-time.After(pause):
+			case <-time.After(pause/2 + rand.N(pause)): // so that clients that failed together do not return together
 			}
 			pause = min(2*pause, longestPause)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/node"
 	"braid/internal/serve/auth"
 )
 
@@ -98,7 +99,6 @@ func repeatWithToken(ctx context.Context, s *session, user *api.User, token stri
 
 // profileFor is the session's profile, with the live nodes of a site if one is named.
 func profileFor(ctx context.Context, s *session, site string) (client.Profile, error) {
-	const enough = 8
 	profile := s.profile
 	if site == "" {
 		return profile, nil
@@ -106,11 +106,11 @@ func profileFor(ctx context.Context, s *session, site string) (client.Profile, e
 	res, err := s.Nodes(ctx)
 	profile.Site, profile.Addresses = site, nil
 	for _, n := range res.GetNodes() {
-		if strings.HasPrefix(n.Name, site+"/") && n.Alive && !n.Draining && len(profile.Addresses) < enough {
+		if strings.HasPrefix(n.Name, site+"/") && n.Alive && !n.Draining {
 			profile.Addresses = append(profile.Addresses, n.Address)
 		}
 	}
-	if err == nil && len(profile.Addresses) == 0 {
+	if profile.Addresses = node.ProfileAddresses(profile.Addresses); err == nil && len(profile.Addresses) == 0 {
 		err = fmt.Errorf("no node of site %s is in service; see `braid nodes`", site)
 	}
 	return profile, err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -14,8 +15,7 @@ import (
 	"braid/internal/source/origin"
 )
 
-// seedCount is how many nodes of each other site a configuration names, and
-// how many of its own site a profile does.
+// seedCount is how many nodes of each other site a configuration names.
 const seedCount = 8
 
 // A Member is one node of a cluster that Prepare writes.
@@ -116,8 +116,9 @@ func (f founding) writeNode(m Member) error {
 // profile lets a client use the given nodes, all of one site.
 func profile(authority *pki.Authority, token string, peers []Peer) client.Profile {
 	p := client.Profile{Site: string(peers[0].Name.Site()), Authority: string(pki.PEM(authority.Certificate())), Token: token}
-	for _, peer := range peers[:min(seedCount, len(peers))] {
+	for _, peer := range slices.SortedFunc(slices.Values(peers), func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) }) {
 		p.Addresses = append(p.Addresses, peer.Address)
 	}
+	p.Addresses = ProfileAddresses(p.Addresses)
 	return p
 }

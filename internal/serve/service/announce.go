@@ -28,6 +28,13 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	if _, known := api.LoadStage_name[int32(req.Stage)]; !known {
 		return nil, invalid("%d is no stage of a load", req.Stage)
 	}
+	if req.Stage == api.LoadStage_SEARCHING { // later notices free jobs, and the loader waits for them only so long
+		leave, err := s.announcing.enter(ctx, req.Table)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+	}
 	files := 0
 	for _, f := range found {
 		files += len(f.Listed)

@@ -59,6 +59,8 @@ type cluster struct {
 	pool   *kernel.Pool
 	token  string
 	asks   atomic.Int64
+	// locates counts the questions to a lead about an owner's files.
+	locates atomic.Int64
 	// refuses, if set, says which keys cannot be written to the ledger.
 	refuses atomic.Pointer[func(key string) bool]
 }
@@ -154,6 +156,7 @@ func (c *cluster) locate(ctx context.Context, _ *mesh.Mesh, site piece.Site, fil
 }
 
 func (c *cluster) locateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, owned map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error) {
+	c.locates.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
 	files, found := slices.Concat(slices.Collect(maps.Values(owned))...), map[piece.Hash][]piece.Node{}

@@ -13,7 +13,6 @@ import (
 
 	"braid/api"
 	"braid/internal/base/crash"
-	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/base/splitlist"
 	"braid/internal/base/sqltext"
@@ -30,12 +29,15 @@ import (
 const (
 	// A list of sources may be megabytes, and the links to other sites slow.
 	patiencePerEntry = 10 * time.Millisecond
-	// The lead hears of a new file a moment after it is stored.
-	locateTries, firstLocateGap, locateGap = 55, 4 * time.Millisecond, 200 * time.Millisecond
 )
 
 // BeginLoad opens a load of those input files that this site does not have, or has lost.
 func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
+	leave, err := s.beginning.enter(ctx, req.Table)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	sources, err := parseAll(req.Sources, parseSource)
 	intent, badIntent := parseIntent(req)
 	run, badRun := parseRun(req.Table, req.Command)
@@ -173,6 +175,11 @@ func (s *Service) ListSplits(ctx context.Context, req *api.ListSplitsRequest) (*
 
 // CommitLoad adds all of a load's splits to the table, or none.
 func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*api.Done, error) {
+	leave, err := s.committing.enter(ctx, req.Load.GetTable())
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	load, open, err := s.findLoad(ctx, req.Load)
 	if err != nil {
 		return nil, err
@@ -181,6 +188,7 @@ func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*
 			return nil, err
 		}
 	}
+	leave()
 	awaitPublisher(ctx, s.Ledger, req.Load.Table)
 	if load.Judged != 0 { // the site's log has confirmed it, and needs no other site
 		return new(api.Done), nil
@@ -240,38 +248,12 @@ func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (li
 	return listed, err
 }
 
-// confirm checks that the site still has each split, and their list. A table that named a lost
-// one would fail every job until it was dropped. A copy on a node that is leaving does not count, since that may be removed at any moment.
-func (s *Service) confirm(ctx context.Context, load piece.Owner, listed *tabledb.Listed) (err error) {
-	asking, cancel := patiently(ctx)
-	defer cancel()
-	if listed.Discounted, err = s.Ledger.Local().LeavingNodes(asking, s.site); err != nil {
-		return err
-	}
-	stays := func(node piece.Node) bool { return !slices.Contains(listed.Discounted, node) }
-	missing := slices.Concat(each(listed.Splits, func(split piece.Split) piece.Hash { return split.Hash }), each(listed.Files, func(f piece.File) piece.Hash { return f.Hash }))
-	for try := 0; len(missing) > 0; try++ {
-		if try == locateTries {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no live node of %s has split %v of this load, unless it is draining", s.site, missing[0]))
-		}
-		if try > 0 && !ctxtime.Sleep(ctx, min(locateGap, firstLocateGap<<min(try, 8))) {
-			return ctx.Err()
-		}
-		holders, err := s.LocateOwned(ctx, s.Mesh, s.site, map[piece.Owner][]piece.Hash{load: missing})
-		if err != nil {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm the load's splits: %w", err))
-		}
-		missing = slices.DeleteFunc(missing, func(hash piece.Hash) bool { return slices.ContainsFunc(holders[hash], stays) })
-	}
-	return nil
-}
-
 // RenewLoad keeps a load open.
 func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, error) {
 	if err := s.checkSite(req.Site); err != nil {
 		return nil, err
 	}
-	return new(api.Done), keep.Renew(ctx, s.Mesh, s.site, piece.Owner(req.Id))
+	return new(api.Done), s.renewer.Renew(ctx, piece.Owner(req.Id))
 }
 
 // AbortLoad gives up a load that was not committed.

@@ -60,6 +60,17 @@ func TestSplitsAreSpreadEvenlyOverTheirOwnSite(t *testing.T) {
 	}
 }
 
+func TestASoundLoadAsksTheLeadForNoFile(t *testing.T) {
+	c := start(t, "a/0", "a/1", "a/2", "a/3", "a/4", "a/5", "b/0", "b/1")
+	for site, splits := range map[piece.Site]int{"a": 1, "b": 3} {
+		must(c.load(site, string(site), days(t, splits)))
+	}
+	must(c.load("a", "many", days(t, 12)))
+	if n := c.locates.Load(); n != 0 {
+		t.Errorf("three loads asked the lead %d times", n)
+	}
+}
+
 func TestALoadAddsEachFileOnceAndEqualFilesEach(t *testing.T) {
 	c := start(t, "a/0")
 	dir := write(t.TempDir(), "north/0.csv", "kg\n1\n", "south/0.csv", "kg\n1\n", "_SUCCESS", "")

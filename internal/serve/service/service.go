@@ -29,6 +29,7 @@ import (
 	"braid/internal/serve/membership"
 	"braid/internal/serve/survey"
 	"braid/internal/source/origin"
+	"braid/internal/storage/keep"
 	"braid/internal/storage/store"
 )
 
@@ -82,11 +83,14 @@ type Service struct {
 	Config
 	site      piece.Site
 	reader    *load.Reader
+	renewer   *keep.Renewer
 	farAsks   *rate.Limiter
 	unawaited *semaphore.Weighted // drops under way whose callers have had their answer
 	manifests *lru.Cache[tabledb.JobID, piece.Manifest]
 	outputs   *lru.Cache[tabledb.JobID, *api.Relation]
 	readings  *lru.Cache[reading, time.Time] // when each was last audited
+
+	announcing, beginning, committing *loadStep
 }
 
 // Register serves the API on the node's port.
@@ -94,8 +98,11 @@ func Register(config Config) Binder {
 	s := &Service{
 		Config:    config,
 		site:      config.Mesh.Self().Site(),
+		renewer:   &keep.Renewer{Mesh: config.Mesh},
 		farAsks:   rate.NewLimiter(farAsksPerSecond, farAsksPerSecond),
 		unawaited: semaphore.NewWeighted(mostUnawaited),
+
+		announcing: newLoadStep(), beginning: newLoadStep(), committing: newLoadStep(),
 	}
 	s.manifests, _ = lru.New[tabledb.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
 	s.outputs, _ = lru.New[tabledb.JobID, *api.Relation](cachedOutputs)

@@ -8,6 +8,7 @@ package deal
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -39,8 +40,13 @@ func Home(m *mesh.Mesh, holders []piece.Node) uint32 {
 	if len(holders) == 0 || len(holders) >= len(m.Roster()) {
 		return 0
 	}
-	return crc32.ChecksumIEEE([]byte(holders[0]))
+	return homeAt(holders[0])
 }
+
+func homeAt(node piece.Node) uint32 { return crc32.ChecksumIEEE([]byte(node)) }
+
+// ListIndex is the index under which a list is dealt.
+func ListIndex(list piece.Hash) uint32 { return binary.BigEndian.Uint32(list[:]) }
 
 // Receivers lists the addresses of the nodes to which a loader had best send a load's splits: that of index i at place i modulo their number.
 func Receivers(m *mesh.Mesh, load piece.Owner) []string {

@@ -124,24 +124,9 @@ func New(config Config) *Keeper {
 	mesh.Serve(k.Mesh, siteClocksMethod, k.siteClocks)
 	mesh.Serve(k.Mesh, reportMethod, k.report)
 	mesh.Serve(k.Mesh, confirmMethod, k.confirm)
-	mesh.Serve(k.Mesh, renewMethod, func(_ context.Context, load *piece.Owner) (*struct{}, error) {
-		t := k.term.Load()
-		if t == nil {
-			return nil, errNotLead
-		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.idle[*load] = time.Now()
-		return &struct{}{}, nil
-	})
+	mesh.Serve(k.Mesh, renewMethod, k.renewed)
 	mesh.Serve(k.Mesh, silenceMethod, k.silence)
 	return k
-}
-
-// Renew tells the lead of a load's site that it is still wanted.
-func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) error {
-	_, err := ask[piece.Owner, struct{}](ctx, m, site, renewMethod, load)
-	return err
 }
 
 // A lull is for how long a lead has had no word of an open load. Each term counts from its own beginning.
@@ -181,18 +166,6 @@ func Silent(ctx context.Context, m *mesh.Mesh, site piece.Site, loads []piece.Ow
 		loads = undecided
 	}
 	return silent, nil
-}
-
-// Hold renews a load until the context ends.
-func Hold(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(api.RenewEvery):
-			_ = Renew(ctx, m, site, load) // if too many fail, the load's commit does
-		}
-	}
 }
 
 func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (A, error) {

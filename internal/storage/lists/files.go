@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -53,15 +52,12 @@ func New(m *mesh.Mesh, own *store.Store, locate Locate) *Files {
 func (f *Files) Put(ctx context.Context, owner piece.Owner, data []byte) error {
 	file := piece.File{Hash: sha256.Sum256(data), Size: int64(len(data))}
 	hold := store.Hold{Owner: owner, File: file, Durable: true}
-	if _, err := deal.Split(ctx, f.mesh, f.store, hold, indexOf(file), bytes.NewReader(data)); err != nil {
+	if _, err := deal.Split(ctx, f.mesh, f.store, hold, deal.ListIndex(file.Hash), bytes.NewReader(data)); err != nil {
 		return err
 	}
 	f.cache.add(file.Hash, data) // the commit reads it, perhaps before the lead has heard where it is
 	return nil
 }
-
-// indexOf spreads an owner's files over the nodes.
-func indexOf(file piece.File) uint32 { return binary.BigEndian.Uint32(file.Hash[:]) }
 
 // Get reads a file at a site.
 func (f *Files) Get(ctx context.Context, owner piece.Owner, file piece.File, site piece.Site) ([]byte, error) {
@@ -106,7 +102,7 @@ func (f *Files) read(ctx context.Context, owner piece.Owner, file piece.File, si
 		return data, nil
 	}
 	if owner != "" && site == f.here {
-		for _, node := range deal.Likely(f.mesh, owner, indexOf(file)) {
+		for _, node := range deal.Likely(f.mesh, owner, deal.ListIndex(file.Hash)) {
 			if data, err := f.readAt(ctx, node, file); err == nil {
 				return data, nil
 			}

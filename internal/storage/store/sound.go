@@ -10,7 +10,7 @@ import (
 	"braid/internal/mesh"
 )
 
-const soundMethod, keptMethod, ownersMethod = "store.Sound", "store.Kept", "store.Owners"
+const soundMethod, keptMethod, offeredMethod, ownersMethod = "store.Sound", "store.Kept", "store.Offered", "store.Owners"
 
 // Sound has a node of this site read files from its present disk, and says for each whether
 // it is there and matches its hash. The node drops those that do not. It fails if the
@@ -30,6 +30,15 @@ func Sound(ctx context.Context, m *mesh.Mesh, node piece.Node, files []piece.Has
 // aside, of which its lead does not know, though they may yet be sound.
 func Kept(ctx context.Context, m *mesh.Mesh, node piece.Node, owner piece.Owner) ([]piece.Hash, error) {
 	files, err := mesh.Call[piece.Owner, []piece.Hash](ctx, m, node, keptMethod, &owner)
+	if err != nil {
+		return nil, err
+	}
+	return *files, nil
+}
+
+// Offered is Kept without the copies that have been set aside. It is what the node would tell its lead.
+func Offered(ctx context.Context, m *mesh.Mesh, node piece.Node, owner piece.Owner) ([]piece.Hash, error) {
+	files, err := mesh.Call[piece.Owner, []piece.Hash](ctx, m, node, offeredMethod, &owner)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +82,20 @@ func serveSound(m *mesh.Mesh, s *Store) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return new(slices.Collect(maps.Keys(s.owned))), nil
+	})
+	mesh.Serve(m, offeredMethod, func(ctx context.Context, owner *piece.Owner) (*[]piece.Hash, error) {
+		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
+			return nil, fmt.Errorf("%s may have files listed only inside its own site", caller)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		var files []piece.Hash
+		for hash, h := range s.owned[*owner] {
+			if h.Durable {
+				files = append(files, hash)
+			}
+		}
+		return &files, nil
 	})
 	mesh.Serve(m, keptMethod, func(ctx context.Context, owner *piece.Owner) (*[]piece.Hash, error) {
 		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
