@@ -9,12 +9,12 @@ QUICK_PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 build:
 	go build -o bin/braid ./cmd/braid
 
-# The version is the commit's tag, or else its time and hash. docs/release.md tells of the archive.
+# The version is the commit's tag, or else its time and hash. docs/install.md tells of the archive.
 dist: PLATFORM = $(shell go env GOOS)-$(shell go env GOARCH)
 dist:
 	rm -rf bin/dist
 	go build -trimpath -ldflags '-s -w' -o bin/dist/braid/braid ./cmd/braid
-	cp -r README.md CHANGELOG.md adapters deploy docs examples bin/dist/braid
+	cp -r --parents README.md CHANGELOG.md adapters deploy docs examples bench/lab.md bench/scenario.md bin/dist/braid
 	cd bin/dist && name=braid-$$(braid/braid --version | sed -n 's/^braid version //p' | tr -d '()')-$(PLATFORM) && mv braid $$name && \
 		tar --create --gzip --owner 0 --group 0 --file $$name.tar.gz $$name && sha256sum $$name.tar.gz | tee SHA256SUMS
 

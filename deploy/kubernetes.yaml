@@ -1,4 +1,4 @@
-# One site of three nodes, which joins a cluster that exists. docs/release.md says what to change.
+# One site of three nodes, which joins a cluster that exists. docs/install.md says what to change.
 apiVersion: v1
 kind: Service
 metadata:

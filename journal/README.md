@@ -61,6 +61,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 ## The night, and its size
 
+- [Runs at scale](runs-at-scale.md): the largest real runs, the simulated 60 TB night, and how far the simulator is off
 - [Feeding the links](feeding-links.md): only the large jobs that the links need go before small ones; why `backlog` misses its targets
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
 - [Small jobs at size](small-jobs-at-size.md): the links' quota starved them for minutes; now they go first in a long spell, which costs the night some time
@@ -136,6 +137,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 ## Users and operators
 
+- [Halving the manual](manual-halved.md): what was merged, moved and dropped, and why; [rough edges](rough-edges.md) has the rare waits that it no longer lists
 - [Fitting a node to its machine](fitting-the-machine.md): fewer slots under a memory limit, not smaller ones; the unit loads BBR, and no sysctl is needed
 - [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
 - [Loading](loading.md): the first identity of a file, its path and its bytes; tiny files cost a guess each, so they go in parallel lots

@@ -30,7 +30,7 @@ So it saves 8 to 13% of the bytes for 2 to 5% more CPU, and does not change the 
 ## The problem
 
 `large-sensor-rollup` is half of the night's bytes, and most of its row is a `min` and two `max`. Several sites have each key, and all but one site's values are thrown away at the reducer.
-[The architecture](../docs/architecture.md#asking-before-sending) describes the three steps that avoid sending those.
+[The architecture](../internal/README.md#asking-before-sending) describes the three steps that avoid sending those.
 
 ## Why the time did not follow the bytes
 

@@ -1,7 +1,7 @@
 # Figures from earlier commits
 
 This was the text of [the benchmarks' page](../docs/performance.md) until [the newer comparisons](days-and-rivals.md) replaced it. Each figure names the commit at which it was taken.
-[The page on scale](../docs/scale.md) has the current simulated and many-machine results.
+[The page on scale](runs-at-scale.md) has the current simulated and many-machine results.
 
 Every figure here is **measured** on real processes and shaped links, unless it says simulated. Every figure's run was checked by
 [the judge](../bench/README.md), and had `bad=0`. The *ideal* is the least time for the links to carry each site's pre-reduced

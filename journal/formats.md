@@ -118,3 +118,27 @@ The likely cause is that the first listing rewrites the attachment's record, and
 
 **The day after a restore.** A cluster that 571efa79 had restored was upgraded, restarted with its clocks three days ahead, and a table was dropped. All 12 files were there 65 s later.
 With a whole day written into `ledger-grace`, that table's 6 went. In another cluster, the steps for a restore from too old a copy brought back a table and an output after such a step of the clocks.
+
+## What each format added
+
+From format 12 or less, each site moves its failed, open and interrupted loads from the ledger to its own log, with the notices in its nodes' `outbox` folders.
+
+Format 6 adds series and slices. A release that does not know of them would keep their files for ever, even after their rows had been dropped.
+Format 8 adds Iceberg's equality deletes, jobs' history, and the options `--format`, `--exclude` and `--comment`. A release that does not know
+of them would read deleted rows and excluded files.
+
+Format 7 adds the segments of SQL tables, lineage, grants and residency. A release that does not know of them would read a table
+without the rows that were inserted, and would obey neither grants nor residency.
+
+Format 9 adds records of backups, of sites and of the order of a table's writes, and a node's list of its earlier seats. A release that does not know of them would delete files that a backup needs, and could forget a site.
+
+Format 10 keeps each job's name under one spelling, and adds the sizes of loaded text files and a backup's counts of files. A release that does not know of them would give a name's older output, and could load a grown file twice.
+
+Format 11 adds a voter's note of its log's position, what each restore was made from, counts of what has expired, and a Delta table's zone. A release that does not know of them would let the note fall behind, and could trust an old disk.
+
+Format 12 adds watermarks, copies by key, the column that divides an output, and hashes of each partition's files. A release that does not know of them would not wait for a stream, and would take a copy's rows for partial results.
+
+Format 13 adds the sites' logs, merged loads and deletion vectors. A release that does not know of them would miss confirmed loads, and would read deleted rows.
+
+Format 14 adds moves of SQL tables, Python functions, their environments, and a load's rejected lines. A release that does not know of them would delete an environment's files, and would read rejected lines as rows. A job's record also counts its probes' bytes.
+In a site's log it also divides a loader's debt into pages, marks the debts of files that may count twice, and lets a cut name batches.

@@ -362,7 +362,7 @@ of the same user, many of them of higher priority, and it had two more users. A 
 So the record shows a queue on starved cores, and the run counts as failed. In the same run a drain took 160 s under the faults, and waited last for a job of priority -1 whose one map ended after two minutes.
 
 **Copies that no manifest names** (1602, 1605). Three parts had been synced at a third site by the time that their job succeeded, or soon after, and the manifest named two. Nothing deletes such a copy until the output is dropped.
-It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/failures.md#keeping-outputs-at-two-sites) said that they stay. They are now named, and then deleted as surplus.
+It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/maintenance.md#what-braid-repairs-by-itself) said that they stay. They are now named, and then deleted as surplus.
 
 **Where else the check was wrong.** The expiring table first had the same dates as the late one, so a judge took a load of one for a load of the other. A column name of 7,000 equal letters did not make the manifest a file, since it is compressed;
 the judge now demands the file. Seed 1605 ran on code that keeps a failed load's splits for 12 hours, before the check shortened that time. By their owner's id, the files that stayed were those of the loser of two
@@ -1034,7 +1034,7 @@ The run has no record of a site's wipe, and lacks the proofs of a truncation thr
 
 The judge said that a job and its reader lacked a lot which lima had loaded 3 s earlier. The job had `--allow-partial`, and lima was cut off when it was pinned.
 Lima also counted as behind, since a killed try of that load still stood as unfinished. Both outputs were marked: "was out of reach, so none of its rows were read".
-[The manual](../docs/late-data.md#partial-results) says that such a site is left out altogether, and said so before this round. A job without the flag waited.
+[The manual](../docs/waiting.md#partial-results) says that such a site is left out altogether, and said so before this round. A job without the flag waited.
 
 The judge now lets a site's lots be missing only if the mark has those words. It then demands that a fault had struck that site while the job could be pinned, and that the output has none of the site's rows.
 `partial_marks` still demands that the job allowed this, and that the site was behind. Six doctored histories fail as they must. The kept record has no violation under the new rule.

@@ -3,7 +3,7 @@
 **Now:** each limit is enforced by whoever can see it. A node measures a task's files from outside, and stops it at half of the
 node's room. A lead counts scratch and running time, and the driver counts output. Running time is a count that all sites share
 as they would a Lamport clock. A job that only burns time is named by the doctor after 15 s, and ended after six hours.
-[docs/limits.md](../docs/limits.md) is the manual. On a quiet machine `bench/run bad-night` takes 0.99, 1.02 and **1.51**
+[docs/limits.md](../docs/configuration.md#limits-on-jobs) is the manual. On a quiet machine `bench/run bad-night` takes 0.99, 1.02 and **1.51**
 times as long as the plain night on three seeds, against a target of 1.25. [That took two changes](#on-a-quiet-machine), neither of which gains alone.
 
 Outside that section, all figures are single runs on four cores of a shared, overloaded machine.

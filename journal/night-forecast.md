@@ -24,3 +24,16 @@ One further run, of the rule as built and on the fresh seed 73011, gave -4%, -3%
 
 **What is not known.** Every rule is too hopeful at a quarter. Maps were still running then, on far too few cores, and the links were not full. No factor was
 fitted to hide that. `backlog` has no chains and no earlier night, so those parts of the forecast have only unit tests.
+
+## The error on three seeds
+
+This is how far off the night's length was, on three seeds of the benchmark's `backlog`. A minus means that the night ended later than forecast.
+
+| Seed | The night took | At a quarter | At half |
+|---|---|---|---|
+| 4101 | 134 s | -26% | +4% |
+| 4102 | 134 s | -16% | -3% |
+| 73011 | 113 s | -4% | -3% |
+
+The method was chosen on the first two. Each is one run of `bench/run backlog --seed N --scale 0.25 --speed 0.25 --forecast-every 5s --keep DIR`
+on four shared cores. No longer night has been measured. Expect an early forecast to be too hopeful, since large jobs have yet to show what they will send.

@@ -1,6 +1,6 @@
 # The reference night, cold and as the third of three
 
-[docs/scale.md](../docs/scale.md) has the results, all **simulated**. They were played through a small main around `sim.Predict` that also took profiles,
+[docs/scale.md](runs-at-scale.md) has the results, all **simulated**. They were played through a small main around `sim.Predict` that also took profiles,
 with the deciders of `fb63f76d` and the changes below. A cold night takes 14 to 16 minutes of one core, in 9 GB.
 
 ## Why two seeds never ended

@@ -93,3 +93,49 @@ We did not find out why the query itself sent less on the last night.
 - A table's lineage is that of every statement so far, and only a replacement or a release narrows it.
 - Once a table has been written to, a repeated request that read it is told only that the table has changed. Braid no longer follows it to loads that were replaced.
 - Inserts commute in their effect, but take turns at the log's head.
+
+## What it costs
+
+Statements on one table publish one at a time, and each takes about two round trips to the ledger's leader.
+
+`bench/grow.py` adds a day of 190,000 rows each night, on three sites with 100 Mbps and 100 ms between them. These are medians of six runs (seed 40753), on shared and busy cores.
+Bytes are the kernel's counts on all links, with the ledger's writes.
+
+| | Night 10 | Night 400 |
+|---|---|---|
+| The day's query alone | 0.97 MB, 1.4 s | 0.97 MB, 1.3 s |
+| `INSERT` | 0.98 MB, 1.5 s | 0.97 MB, 1.5 s |
+| `INSERT OVERWRITE` | 0.98 MB, 1.6 s | 0.98 MB, 1.5 s |
+| A job that reads one day | 0.6 s | 0.7 s |
+| One row, with no job | 0.3 s | 0.4 s |
+
+No compaction is due in that run. 
+
+## What writes cost
+
+`bench/writes.py --rows 3000000 --seed 37854` uses a table of 30 days and five columns, at three sites of one node, with links of 100 Mbps and round trips of 100 ms.
+All of it ran on three cores of a shared machine. A time is the whole command's, as the median of three runs and their range.
+In two other runs, the CREATE and the statements that add a day sent about twice these bytes.
+
+| Statement | `braid sql`, s | psql, s | MB on the links |
+|---|---|---|---|
+| CREATE ... PARTITIONED BY, 29 days | 4.5 (3.9 to 5.6) | 4.5 (4.0 to 4.7) | 27.45 |
+| For comparison, one day as a new table | 1.5 (1.3 to 1.5) | 1.7 (1.2 to 1.7) | 0.51 |
+| INSERT, one day | 1.7 (1.5 to 1.9) | 1.9 (1.3 to 2.0) | 0.50 |
+| INSERT, one row | 0.5 (0.3 to 0.5) | 0.7 (0.5 to 0.7) | 0.02 |
+| INSERT OVERWRITE, one day | 1.6 (1.5 to 1.6) | 1.9 (1.4 to 1.9) | 0.50 |
+| DELETE, one day | 1.4 (1.3 to 1.5) | 1.5 (1.3 to 1.6) | 0.04 |
+
+`bench/changes.py --seed 6803` changes a table of a million rows and 14 MB, on the same links. These are single runs on crowded cores, in MB on the links. Each took 0.6 to 3.2 s.
+
+| Statement | Changed rows, MB | Divided by the key | Not divided | Partitioned by day |
+|---|---|---|---|---|
+| MERGE, 86 rows | 0.001 | 0.05 | 0.05 | 0.04 |
+| MERGE, 1% | 0.15 | 0.48 | 0.48 | 0.27 |
+| The same, which also deletes by source | 0.16 | 0.57 | 0.33 | 0.29 |
+| UPDATE FROM, 1% | 0.14 | 0.54 | 0.28 | 0.44 |
+| UPDATE, 1% | 0.14 | 0.46 | 0.38 | 0.37 |
+| DELETE by a subquery, 1% | 0.14 | 0.17 | 0.07 | 0.16 |
+| DELETE, 1% | 0.14 | 0.07 | 0.05 | 0.09 |
+
+Each statement adds files. With `--nights 12 --rows 2000000 --rtt 2`, a nightly MERGE of 1% sent five times its rows' bytes, and a scan took twice the CPU of a fresh copy's ([why](deletion-vectors.md#what-was-missed)).

@@ -52,7 +52,7 @@ The bound is `bound.py`'s linear program. It counts the last load of each side t
 ## What stands in the way
 
 - **CPU.** The tasks took 161 to 167 hours of 400 cores, or 25 minutes. Their costs for each byte come from tasks of under a few megabytes on crowded cores, and are probably too high.
-- **One chain.** `stg_scans` ends after 44 to 54 minutes, and the `MERGE` then runs into the outage. The recording is from before [deletion vectors](../docs/segments.md), so its `MERGE` rewrites its table. Record a run again before trusting these figures.
+- **One chain.** `stg_scans` ends after 44 to 54 minutes, and the `MERGE` then runs into the outage. The recording is from before [deletion vectors](../internal/README.md#how-sql-tables-are-stored), so its `MERGE` rewrites its table. Record a run again before trusting these figures.
 - **Jobs that no copy serves** send all their bytes. Those that group by the second are taken to grow with the data, though they would not.
 - **Open:** seed 1 sent almost nothing from minute 135 to 140 and from 170 to 175, while jobs were running. A paused node returns at minute 140, and a wiped one at 175. I did not trace whether the jobs wait for those nodes, nor whether the model or braid is at fault.
 

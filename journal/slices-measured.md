@@ -1,6 +1,6 @@
 # What slices gained when they were first measured
 
-These are the runs that [the manual](../docs/slices.md#what-they-gain) sums up. [The benchmarks](../docs/performance.md) have the later ones.
+These are the runs that [the manual](../docs/slices.md) sums up. [The benchmarks](../docs/performance.md) have the later ones.
 
 These are the scored nights of [`bench/days.py`](../bench/README.md#several-days) on seeds 5301 to 5303, with `571efa79` and `c59396b0` in turns. Four clusters shared 32 cores.
 The older commit ran only the last two nights' jobs, and only the newer one's answers were checked. A busy host slowed the runs marked *, which flatters their gain.

@@ -98,7 +98,7 @@ Waiting for a wave that is nearly done was not built. The wave would need its jo
 
 ### All of them together
 
-[The manual](../docs/slices.md#what-they-gain) has the method and the scored nights. Against `ae108a94`, on other seeds, `short-days` sends 47 to 66 MB by night in place of 77 to 83.
+[The manual](../docs/slices.md) has the method and the scored nights. Against `ae108a94`, on other seeds, `short-days` sends 47 to 66 MB by night in place of 77 to 83.
 **`windows` has not gained:** it takes 32 to 36 s and 77 to 84 MB, where it took 29 to 34 s and 69 to 73 MB. Its next slices begin as each job ends, and their bytes count in the night.
 The host kept the older commit's first four clusters waiting for 1,631 CPU seconds, and the other three turns for 8 to 173. All 1,482 answers of `c59396b0` were right.
 

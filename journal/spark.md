@@ -18,7 +18,7 @@ end within 240 s: it needs processors to fill the links, and Spark mostly waits 
 
 ## The set-up
 
-Spark 4.3.0 on Java 17 runs as one standalone cluster, a [guest of the lab](../docs/lab.md#guests): the same namespaces, links, link
+Spark 4.3.0 on Java 17 runs as one standalone cluster, a [guest of the lab](../bench/lab.md#guests): the same namespaces, links, link
 events, counters, clock and judge. Each site has one executor with as many task slots as braid has there (35 in all). The driver is at
 the best connected site. Every job has a fair-scheduler pool of its own. One expression needed translating, `epoch(a - b)`.
 

@@ -1,4 +1,4 @@
-"""What every guest of the lab needs (docs/lab.md, "Guests"): its sites' networks, its links' rates, and its report."""
+"""What every guest of the lab needs (bench/lab.md, "Guests"): its sites' networks, its links' rates, and its report."""
 import ctypes
 import itertools
 import json

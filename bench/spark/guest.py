@@ -1,4 +1,4 @@
-"""Plays a night on one standalone Spark cluster, as a guest of the lab (../../docs/lab.md).
+"""Plays a night on one standalone Spark cluster, as a guest of the lab (../../bench/lab.md).
 
 Each site has one worker, with one executor that has all of the site's task slots. The master and the driver
 are at the best connected site. The lab ends every process when the night is over.

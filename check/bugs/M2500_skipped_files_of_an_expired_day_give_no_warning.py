@@ -1,4 +1,4 @@
-"""Only a filter on the date may exclude files that a load skipped as expired (docs/retention.md, promise 17e).
+"""Only a filter on the date may exclude files that a load skipped as expired (docs/reloading.md, promise 17e).
 
 Site b's load skips an old day, whose row the query's filter matches. In the control no other site has had that day, and the query warns.
 """

@@ -1,4 +1,4 @@
-"""A job that names an expired date fails (docs/retention.md, promise 17e), and a failed load holds its jobs (promise 38b).
+"""A job that names an expired date fails (docs/reloading.md, promise 17e), and a failed load holds its jobs (promise 38b).
 
 One day's load fails, so a query on it waits. Retention then passes that day. In the control the load succeeded, and the query fails as it should.
 """

@@ -1,4 +1,4 @@
-"""A job that may reach expired rows fails or warns (docs/retention.md, promise 17e).
+"""A job that may reach expired rows fails or warns (docs/reloading.md, promise 17e).
 
 A day expires and the policy is ended. Only one of its regions, one of its hours, or one site of an irregular table is loaded again.
 The control is the same query before that load, which fails.

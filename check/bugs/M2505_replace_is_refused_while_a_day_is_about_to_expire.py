@@ -1,4 +1,4 @@
-"""A load skips files that would expire at once, so it can be given the same growing folder (docs/retention.md), also by a script that always passes --replace.
+"""A load skips files that would expire at once, so it can be given the same growing folder (docs/reloading.md), also by a script that always passes --replace.
 
 A new day moves the horizon past the oldest, which stays until the next sweep. A replacement is refused until then. The control is the same command after the sweep.
 A sweep can come between the two commands, so there are three tries.

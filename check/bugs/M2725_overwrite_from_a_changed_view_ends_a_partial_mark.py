@@ -1,4 +1,4 @@
-"""A table that lacks a late site's rows stays marked as partial until they are written (docs/segments.md).
+"""A table that lacks a late site's rows stays marked as partial until they are written (docs/tables.md).
 
 A partial overwrite reads a view or a staging table, and misses region y. That input is then made anew for region x alone, and the same statement is run.
 Region y is still missing, so the mark must stay. In the control the filter is in the statement itself.

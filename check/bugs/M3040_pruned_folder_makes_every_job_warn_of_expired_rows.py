@@ -1,4 +1,4 @@
-"""A filter on a column's bounds excludes expired rows (docs/retention.md), even once the loader's folder has lost its oldest day.
+"""A filter on a column's bounds excludes expired rows (docs/reloading.md), even once the loader's folder has lost its oldest day.
 
 Every file that the last load skips had been loaded, and has expired. The control's folder keeps all its days.
 """

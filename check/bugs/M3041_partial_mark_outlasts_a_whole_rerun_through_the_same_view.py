@@ -1,4 +1,4 @@
-"""A whole rerun of the same query ends a partial mark (docs/segments.md), though the script creates its view again with the same text.
+"""A whole rerun of the same query ends a partial mark (docs/tables.md), though the script creates its view again with the same text.
 
 The control leaves its view alone.
 """

@@ -1,4 +1,4 @@
-"""A table that lacks a late site's rows stays marked as partial until they are written (promise 6b, docs/segments.md).
+"""A table that lacks a late site's rows stays marked as partial until they are written (promise 6b, docs/tables.md).
 
 Its staging table is overwritten with one region alone, and the statement runs again. The control's is replaced with the same rows.
 """

@@ -1,4 +1,4 @@
-"""Only a filter on the date may exclude a skipped file that was never read (promise 17e, docs/retention.md).
+"""Only a filter on the date may exclude a skipped file that was never read (promise 17e, docs/reloading.md).
 
 An expired day's file is corrected in place. In the control the correction has another name.
 """

@@ -1,4 +1,4 @@
-"""A day that is loaded again whole must not be warned of, even if it has expired twice (docs/retention.md).
+"""A day that is loaded again whole must not be warned of, even if it has expired twice (docs/reloading.md).
 
 In the control it has expired once.
 """

@@ -1,4 +1,4 @@
-"""A job that names an expired date fails, and none finishes while a site's data is missing (promises 4 and 17e, docs/retention.md).
+"""A job that names an expired date fails, and none finishes while a site's data is missing (promises 4 and 17e, docs/reloading.md).
 
 Site b never delivers a day, and a job on it waits. Retention then passes that day. In the control b has delivered it, and the job fails as it should.
 """

@@ -1,4 +1,4 @@
-"""A loader can keep giving the same growing folder to a table with retention (docs/retention.md, promise 17).
+"""A loader can keep giving the same growing folder to a table with retention (docs/reloading.md, promise 17).
 
 Site b has had no new files for some days, and repeats its nightly load. Then all its days expire. In the control one is kept.
 """

@@ -1,4 +1,4 @@
-"""A job whose filter excludes the expired rows "runs as usual" (docs/retention.md), and an heir "recognises the inherited files" (docs/reloading.md).
+"""A job whose filter excludes the expired rows "runs as usual" (docs/reloading.md), and an heir "recognises the inherited files" (docs/reloading.md).
 
 Site d loads a growing folder night by night, and its oldest days expire. It is retired, and the same command then runs at its heir.
 The control is the same repeat at d.

@@ -1,4 +1,4 @@
-"""A job waits for a kept date that every site has skipped, even if it is now the oldest (promises 4 and 6a, docs/retention.md).
+"""A job waits for a kept date that every site has skipped, even if it is now the oldest (promises 4 and 6a, docs/reloading.md).
 
 An outage takes one night from site b, and the next from both sites. Retention then drops all days before that second night. In the control b has the first night.
 """

@@ -17,7 +17,7 @@ var (
 
 func TestTheManualsLinksLeadSomewhere(t *testing.T) {
 	var pages []string
-	for _, pattern := range []string{"*.md", "docs/*.md", "bench/*.md", "check/*.md", "journal/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "bench/*.md", "check/*.md", "internal/*.md", "journal/README.md"} {
 		found, _ := filepath.Glob("../../" + pattern)
 		pages = append(pages, found...)
 	}

@@ -7,7 +7,7 @@ Status: fixed
 
 [The review of 571efa79](review-of-571efa79.md) listed it under L7.
 A job on two days waits while the second is missing. Once the third is loaded, the same job finishes with the first day's rows and exit code 0. Braid takes a later day for a sign that the skipped one will never come.
-By [the rules](../../docs/waiting.md#warnings-in-place-of-a-wait), a date that was dropped in part, or that only removed sites had, also gets just a warning; those were not played. [Y33](Y33.md) and [Y34](Y34.md) are cases in which even the warning is missing.
+By [the rules](../../docs/waiting.md), a date that was dropped in part, or that only removed sites had, also gets just a warning; those were not played. [Y33](Y33.md) and [Y34](Y34.md) are cases in which even the warning is missing.
 
 ## The fix
 

@@ -4,7 +4,7 @@
 
 | What | Why it was wrong | Why it is as strict | Test |
 |---|---|---|---|
-| A till's revert passes over a load that has an `origin` | Such a load was inherited from a retiring site. It [remains that site's](../../docs/reloading.md#after-a-drain) and replaced nothing, so braid must refuse to revert it (seed 9311) | The site's own replacement must still be reverted, and the next job must still have exactly the old rows and the inherited ones | `test_a_revert_leaves_an_inherited_load_alone_and_its_own_must_succeed` |
+| A till's revert passes over a load that has an `origin` | Such a load was inherited from a retiring site. It [remains that site's](../../docs/reloading.md) and replaced nothing, so braid must refuse to revert it (seed 9311) | The site's own replacement must still be reverted, and the next job must still have exactly the old rows and the inherited ones | `test_a_revert_leaves_an_inherited_load_alone_and_its_own_must_succeed` |
 | `no_file_counts_twice` lets a copy heal a load whose holders are down | That is [documented](../../docs/reloading.md#heal-a-lost-load). The judge allowed it only after read errors (seed 9316) | Before each try the client now hashes the load's files at that site. Some file must have been sound only on nodes that were killed, paused, wiped or rewound then or up to 5 s earlier, or whose files were spoilt during the call. The reply must say that it healed, and add no row | `test_a_copy_heals_a_file_only_while_all_of_its_sound_holders_are_down` |
 | `removal_loses_no_copy` does not count a copy that had been given up | A file that waits for its deletion is no copy, and would have gone without the removal (seeds 9311 and 9316; see below) | The manifest must name two other sites, and not that one, both before the check spoils anything and just before `braid remove`. If braid does not answer either time, or the check spoils nothing, the copy counts as before | `test_a_removal_may_take_only_a_copy_that_had_been_given_up` |
 | The check corrupts a file once, however many names it has | A kept file also has a name in `store/scratch`, and one for each further owner. On a node that had joined, the second flip mended the first | It only makes more files rot. The same goes for a fault that names its files | `test_a_file_with_two_names_is_corrupted_once` |

@@ -8,7 +8,7 @@ They changed three things in the clients, and no judge. None draws a random numb
 
 | Change | The rule that demands it | Verdict |
 |---|---|---|
-| `change_files` repeats `braid attach` after it deletes a file | [Attaching](../../docs/attaching.md#the-rule): jobs wait for deleted rows | Sound. `pinned_input` still takes the rows for gone at the deletion, so a later job that has them fails the run. Nothing checks that jobs wait until the `attach`. |
+| `change_files` repeats `braid attach` after it deletes a file | [Attaching](../../docs/attaching.md): jobs wait for deleted rows | Sound. `pinned_input` still takes the rows for gone at the deletion, so a later job that has them fails the run. Nothing checks that jobs wait until the `attach`. |
 | `spoil` forgoes the day after it has deleted `row.csv` or `cut.csv.gz` | [Reloading](../../docs/loading.md#recover-from-a-failed-load): a deleted file is still owed | Sound. The `forgo` comes after the load and is not recorded as giving up the lot, so the held job must still have it. That a repeat alone releases a job is still tried by the four other spoilers, by `cut_off`, and by killed loaders. |
 | `offer_loaded` forgoes after a refused copy, if an earlier try broke off | The same page: a refusal pays nothing | Sound. After a single refusal it does not forgo, so a refused copy that holds jobs still fails the run. |
 
@@ -21,7 +21,7 @@ No judge was loosened. Three saw less without having changed, since a job on a p
   `test_a_job_starves_on_a_provisional_pin` and `test_a_job_stands_still_on_a_provisional_pin` fail with the earlier judges.
   One gap is left: a job on a changing table counts from its first such status, where it had counted from the answer to its submission. That is usually 6 s later.
 - `pinned_by` and `first_pinned_by` are the first reply that says `running`, which comes later than it did. So the judges of input accept rows from a longer time.
-  [Waiting](../../docs/waiting.md#loads-that-are-under-way-or-have-failed) demands that, since a provisional pin may be dropped.
+  [Waiting](../../docs/waiting.md) demands that, since a provisional pin may be dropped.
 
 The same page lets a running job fail for the delayed notice of a site that it did not wait for. `failures_have_cause` has no excuse for that, and was given none.
 

@@ -24,7 +24,7 @@ func folder(t *testing.T, files map[string]string) string {
 }
 
 func TestTheDocumentedExampleReadsAndWrites(t *testing.T) {
-	doc, err := os.ReadFile("../../../docs/scenario.md")
+	doc, err := os.ReadFile("../../../bench/scenario.md")
 	if err != nil {
 		t.Fatal(err)
 	}
