@@ -2,7 +2,6 @@ package homes
 
 import (
 	"bytes"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -118,29 +117,55 @@ func (s Slice) match(held [][]int64, enough int, input map[piece.Site]int64, net
 }
 
 // solveInTurn finds the placement whose busiest link and busiest processors take the least time together. A night's first jobs wait
-// for the links, and those that read their outputs then wait for the homes' processors. The solver instead lowers the longer of the
-// two times, and would give a small site all the keys that it can work through meanwhile. So it is also asked with slower processors.
-func solveInTurn(p place.Problem) (best place.Placement) {
-	sites, least := p.Sites, math.Inf(1)
+// for the links, and those that read their outputs then wait for the homes' processors.
+//
+// The solver lowers only the longer of the two times, and lets the other rise to meet it. It would give a small site all the keys
+// that it can work through while the links are busy, or fill the slowest link for as long as the processors are. So it is asked
+// with processors of several speeds, around that at which the least of both times would be equal.
+func solveInTurn(p place.Problem) place.Placement {
+	best := solveSlowed(p, freeProcessors)
+	var work, compute float64
+	for site, s := range p.Sites {
+		work, compute = work+float64(best.Work[site]), compute+s.Compute
+	}
+	even := sendingTime(p, best) * compute / max(work, 1)
 	for _, slower := range slowdowns {
-		p.Sites = slices.Clone(sites)
-		for i := range p.Sites {
-			p.Sites[i].Compute /= slower
-		}
-		placed := place.Solve(p)
-		var sending, computing, sent float64
-		for from, loads := range placed.Load {
-			computing = max(computing, float64(placed.Work[from])/max(sites[from].Compute, 1))
-			for to, load := range loads {
-				sending, sent = max(sending, float64(load)/max(p.Links[from][to].Rate, 1)), sent+float64(load)
-			}
-		}
-		// Every load pays for these homes again, so a tenth more bytes must save a tenth of the time.
-		if cost := (sending + computing) * max(sent, 1); cost < least {
-			best, least = placed, cost
+		if placed := solveSlowed(p, max(even*slower, freeProcessors)); nightlyCost(p, placed) < nightlyCost(p, best) {
+			best = placed
 		}
 	}
 	return best
+}
+
+// solveSlowed solves a problem as if its processors took so many times as long.
+func solveSlowed(p place.Problem, slower float64) place.Placement {
+	p.Sites = slices.Clone(p.Sites)
+	for i := range p.Sites {
+		p.Sites[i].Compute /= slower
+	}
+	return place.Solve(p)
+}
+
+// sendingTime is the seconds that a placement keeps its busiest link busy.
+func sendingTime(p place.Problem, placed place.Placement) (seconds float64) {
+	for from, loads := range placed.Load {
+		for to, load := range loads {
+			seconds = max(seconds, float64(load)/max(p.Links[from][to].Rate, 1))
+		}
+	}
+	return seconds
+}
+
+// nightlyCost is a placement's time by its bytes. Every load pays for these homes again, so a tenth more bytes must save a tenth of the time.
+func nightlyCost(p place.Problem, placed place.Placement) float64 {
+	var computing, sent float64
+	for site, loads := range placed.Load {
+		computing = max(computing, float64(placed.Work[site])/max(p.Sites[site].Compute, 1))
+		for _, load := range loads {
+			sent += float64(load)
+		}
+	}
+	return (sendingTime(p, placed)/linkShare + computing) * max(sent, 1)
 }
 
 // group is one range as later slices are expected to have it. A site that has none of this slice will bring its share of the table.

@@ -68,3 +68,19 @@ func TestNoSiteIsAHomeOfFarMoreKeysThanItsProcessorsShare(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLargeSitesShareNoKeysIfTheirLinkIsSlowAndOthersAreFast(t *testing.T) {
+	for seed := range uint64(3) {
+		net := network(seed, 7)
+		for _, links := range net.Links {
+			for i := range links {
+				links[i].Rate = 2e6 + 8*links[i].Rate // the processors then take longer than the links
+			}
+		}
+		net.Links[0][1].Rate, net.Links[1][0].Rate = 500e3, 500e3
+		h, _ := Choose(Family{Copies: true}, slice(1, 1e9, 7), net)
+		if slices.ContainsFunc(h.Sites, func(pair []piece.Site) bool { return slices.Contains(pair, "a") && slices.Contains(pair, "b") }) {
+			t.Errorf("seed %d: some second copies must cross the slowest link, since the homes are %v", seed, h.Sites)
+		}
+	}
+}

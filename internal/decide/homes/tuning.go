@@ -25,7 +25,12 @@ const (
 	outgrownRows, outgrownSites = 4, 2
 	// Beyond a sample's last key there may be as many bytes as unseenMarks marks stand for. More has a chance of 1 in 3,000.
 	unseenMarks = 8
+	// Homes count on linkShare of a link's typical rate. They last for many nights, over which it swings, and the jobs that no
+	// slice serves use it too. Source: homes-by-cores.md.
+	linkShare = 0.5
+	// freeProcessors is a factor on the processors' time that leaves only the links to count.
+	freeProcessors = 1e-6
 )
 
-// slowdowns are the factors on the processors' time among which solveInTurn chooses. Source: homes-by-cores.md.
-var slowdowns = []float64{1, 1.5, 2.25, 3.5, 6}
+// slowdowns are the ratios of the processors' least time to the links' among which solveInTurn chooses. Source: homes-by-cores.md.
+var slowdowns = []float64{0.3, 0.45, 0.67, 1, 1.5, 2.25, 3.5, 6}
