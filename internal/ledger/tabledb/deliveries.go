@@ -46,7 +46,7 @@ func deliveriesOf(loads []Load) map[piece.Site][]await.Delivery {
 }
 
 // NewAt gives the test of whether one more load of a site into a partition may change what a job's gate makes of the table: the
-// partition is new there, or has had too few pieces to show that it comes piece by piece.
+// partition is new there, has had too few pieces to show that it comes piece by piece, or is owed since some of its rows were dropped.
 func NewAt(t Table, site piece.Site) func(Partition) bool {
 	pieces := map[string]int{}
 	for _, load := range Unfolded(typicalLoads(t)) {
@@ -58,10 +58,20 @@ func NewAt(t Table, site piece.Site) func(Partition) bool {
 			pieces[p.Name] += n
 		}
 	}
+	isOwed := overlapsAny(droppedAt(t, site))
 	return func(p Partition) bool {
 		n, known := pieces[p.Name]
-		return !known || p.Rows > 0 && n < await.ManyDeliveries
+		return !known || p.Rows > 0 && (n < await.ManyDeliveries || isOwed(p.Name))
 	}
+}
+
+// droppedAt lists the partitions of the drops that a site's next rows would settle.
+func droppedAt(t Table, site piece.Site) (partitions []string) {
+	t.FailedLoads = Except(t.FailedLoads, func(s FailedLoad) bool { return !s.Dropped || s.Site != site && s.Heir != site })
+	for _, s := range t.unsettled() {
+		partitions = append(partitions, s.Partitions...)
+	}
+	return partitions
 }
 
 // withDeliveries gives a listing's partitions their counts. One that is listed anew, as after a compaction, keeps the count that it

@@ -174,6 +174,22 @@ func TestABusySiteSavesUpAllButNews(t *testing.T) {
 	c.same(isDue(), true)
 }
 
+func TestABusySitePublishesAtOnceWhatMakesUpForADrop(t *testing.T) {
+	c := newCluster(t)
+	c.answering(c.a, c.b)
+	const date = "day=2027-01-04"
+	for i := range 25 {
+		c.load(c.b, fmt.Sprint(i), date)
+	}
+	ok(c.drop(tabledb.Selection{Load: c.load(c.b, "wrong", date).ID}))
+	for _, file := range []string{"right", "next"} {
+		ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
+		c.load(c.b, file, date)
+		s := ok(c.b.Log.Publishing.Read(c.ctx, id))
+		c.same(s.IsDue(s.Tail.Loads[0].Committed), file == "right")
+	}
+}
+
 func TestAFullBatchIsPublishedAsOneLoadAndOnlyOnceByTwoLeads(t *testing.T) {
 	tier.Slow(t)
 	c := newClusterWithin(t, 20*time.Minute) // under the race detector its loads need most of a minute of one core
