@@ -31,6 +31,8 @@ type Homes struct {
 	// Rows is the size of the slice for which they were first chosen, and Among is how many sites there were to choose from.
 	Rows  int64 `cbor:"3,keyasint,omitempty"`
 	Among int   `cbor:"4,keyasint,omitempty"`
+	// Grid has the keys at which the slices' parts begin, as far as their sizes allow.
+	Grid Bounds `cbor:"5,keyasint,omitempty"`
 }
 
 // A Copy describes a series whose slices hold a table's own rows, in ranges of one column. No user's SQL is in it,

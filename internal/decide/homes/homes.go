@@ -3,6 +3,7 @@
 //
 //	choose.go  choose homes for the keys of a slice that have none
 //	homes.go   follow them in a slice job, with a stand-in for a site that cannot serve
+//	grid.go    cut all slices of a family, and the jobs that read them, at the same keys
 //	read.go    choose where a real job reads each part, and see what its groups then have at home
 //
 // A real job goes by where the parts lie, and never by the homes on record. So it needs no case for slices whose homes differ.

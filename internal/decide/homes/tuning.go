@@ -1,5 +1,7 @@
 package homes
 
+import "braid/internal/decide/sample"
+
 // These are all of the package's constants. Their source is journal/slices-homes.md, unless they were chosen by hand.
 const (
 	// A range of the first slice should keep a usual link busy for rangeSeconds, but has at least leastRange bytes. Source: by hand.
@@ -30,7 +32,17 @@ const (
 	linkShare = 0.5
 	// freeProcessors is a factor on the processors' time that leaves only the links to count.
 	freeProcessors = 1e-6
+	// A family gets a new grid from a slice that has an offGridShare-th of its bounds elsewhere, and at least leastOffGrid. Source: by hand.
+	offGridShare, leastOffGrid = 3, 4
+	// A grid that has finestGrid times that slice's bounds begins again from those. Source: by hand.
+	finestGrid = 4
+	// mostGridBytes bounds a grid's keys, which cross every link whenever it changes.
+	mostGridBytes = 32 << 10
 )
+
+// A slice keeps to its grid unless it would have under half or over two and a half times as many parts by itself.
+// A job's groups are its tasks, so they stay nearer to their even size. Source: by hand.
+var sliceSlack, readerSlack = sample.Slack{AtSeam: 1, Anywhere: 2.5}, sample.Slack{AtSeam: 1.4, Anywhere: 2}
 
 // slowdowns are the ratios of the processors' least time to the links' among which solveInTurn chooses. Source: homes-by-cores.md.
 var slowdowns = []float64{0.3, 0.45, 0.67, 1, 1.5, 2.25, 3.5, 6}

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"bytes"
 	"slices"
 
 	"braid/internal/base/piece"
@@ -83,7 +84,17 @@ func (p planner) planCombine(band int, mapped []*Product, files []piece.File) {
 			t.Outputs = append(t.Outputs, p.output(Piece, g, piece.Share(st.share)))
 		}
 	})
-	n.inputs, n.reads, n.bytes = files, mapped, bytes
+	n.inputs, n.reads, n.bytes, n.near = files, mapped, bytes, st.mappedWithin(st.keysOf(lo, hi))
+}
+
+// mappedWithin lists the outputs of the batches of slices whose middle part begins in a range. Nearly all their rows lie there.
+func (st *Stage) mappedWithin(keys piece.Range) (files []piece.File) {
+	for i, b := range st.batches[len(st.batches)-st.ownBatches:] {
+		if middle := st.middles[i]; b.output != nil && bytes.Compare(middle, keys.From) >= 0 && !endsBy(keys, middle) {
+			files = append(files, b.output.File)
+		}
+	}
+	return files
 }
 
 func (st *Stage) band(i int) (lo, hi int) { return st.layout.Span(st.share, i) }

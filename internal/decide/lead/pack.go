@@ -171,9 +171,12 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 	}
 	if !p.stage.plain[steps.Group] {
 		key := workKey{op: Pack, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run, file: part.File.Hash}
-		p.want(key, append(recipe, parts...), func(t *Task) {
+		n := p.want(key, append(recipe, parts...), func(t *Task) {
 			t.Product, t.Sliced, t.Outputs, t.Wholes = part, sliced, []Label{label}, p.wholes(p.stage.wholesFor(sliced))
 		})
+		if sliced != nil {
+			n.near = append(parts, part.File)
+		}
 	}
 	return nil
 }
@@ -216,7 +219,7 @@ func (p planner) planUnpack(group int, parts []*Product) {
 			p.want(key, append([]piece.File{packed.File}, bases...), func(t *Task) {
 				t.Product, t.Sliced, t.Durable, t.Outputs = packed, sliced, true, []Label{label}
 				t.Wholes = p.wholes(p.stage.wholesFor(sliced))
-			})
+			}).near = others
 		}
 	}
 }

@@ -41,7 +41,9 @@ type need struct {
 	inputs []piece.File
 	bytes  int64      // that it reads of them
 	reads  []*Product // the inputs whose rows it maps or merges, with their labels; not splits
-	fill   func(*Task)
+	// near are the inputs that lie together, in a stage that reads slices, if the task does best on a node that has them.
+	near []piece.File
+	fill func(*Task)
 }
 
 // A workKey is the same for the same work in every list.
@@ -168,7 +170,11 @@ func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) *need 
 
 // wantMerged wants a combine of pieces, or a reduce.
 func (p planner) wantMerged(key workKey, reads []*Product, fill func(*Task)) {
-	p.want(key, filesOf(reads), fill).reads = reads
+	n := p.want(key, filesOf(reads), fill)
+	n.reads = reads
+	if own := slices.IndexFunc(reads, func(q *Product) bool { return p.stage.ownBatches > 0 && q.Label.Cover == piece.Share(p.stage.share) }); own >= 0 {
+		n.near = n.inputs[own : own+1] // the others are only the last load's
+	}
 }
 
 func (p planner) label(kind Kind, group int) Label {

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"crypto/sha256"
 	"maps"
 	"math"
 	"slices"
@@ -49,7 +50,7 @@ func (l *Lead) repair() {
 		switch {
 		case l.byOwner[key.owner] == nil, len(l.sources(key)) == 0, staying(l.catalog.keepers(key)) >= l.Copies(key.owner):
 			delete(r.due, key)
-		case !l.lookups.isListed(key.owner) && l.now < r.due[key]+lookupPatience:
+		case (!l.lookups.isListed(key.owner) || l.catalog.awaitsLabel(l.byOwner[key.owner], key.hash)) && l.now < r.due[key]+lookupPatience:
 			r.next = l.now // a node that has yet to answer may have the copy
 		case !r.running[key]:
 			l.copy(key)
@@ -68,7 +69,7 @@ func (l *Lead) sources(key holdKey) []*Node {
 
 func (l *Lead) copy(key holdKey) {
 	input := Input{File: piece.File{Hash: key.hash, Size: l.catalog.files[key.hash][0].size}, From: names(l.sources(key))}
-	to, found := l.Replicas.Receiver(input.File, names(l.catalog.keepers(key)))
+	to, found := l.Replicas.Receiver(input.File.Size, l.catalog.lot(l.byOwner[key.owner], key.hash), names(l.catalog.keepers(key)))
 	if !found {
 		return
 	}
@@ -79,6 +80,24 @@ func (l *Lead) copy(key holdKey) {
 			l.repairs.next = l.now
 		}
 	})
+}
+
+// lot decides which node gets a part's copy. The parts of all slices that begin at one key have the same, so a job that reads
+// that range finds them on one node.
+func (c *catalog) lot(a *Job, part piece.Hash) piece.Hash {
+	for _, label := range c.labels[a.owner].byFile[part] {
+		for _, st := range a.stages {
+			if st.feed.MakesSlice && st.isUnder(label.Of) && label.Group > 0 && label.Group < st.layout.Groups() {
+				return sha256.Sum256(st.layout.Bounds.Range(label.Group).From)
+			}
+		}
+	}
+	return part
+}
+
+// awaitsLabel reports whether a file is a slice's, whose group is not known yet. A node may tell of it a moment before its label.
+func (c *catalog) awaitsLabel(a *Job, part piece.Hash) bool {
+	return len(c.labels[a.owner].byFile[part]) == 0 && slices.ContainsFunc(a.stages, func(st *Stage) bool { return st.feed.MakesSlice })
 }
 
 // Health is that of the files at rest. Running jobs' parts count only towards

@@ -37,6 +37,8 @@ type reading struct {
 	ownBytes int64         // of those, once they are in batches
 	// ownBatches counts those batches, which are the share's last.
 	ownBatches int
+	// middles has, for each of them, the key at which its middle part begins.
+	middles []piece.Key
 	// located says that the catalog has all of them that the site holds. Only the last stage needs that.
 	located bool
 	// reader is the feed's stage with sides that map those.
@@ -111,6 +113,7 @@ func (st *Stage) batchSlices() {
 			b := batchFor(weight(part.split()))
 			b.masks = b.masks.With(len(b.splits), part.mask)
 			b.splits, b.slices, b.stored = append(b.splits, part.File), append(b.slices, part.owner), part.stored
+			st.middles = append(st.middles[:len(st.batches)-before-1], parts[i-len(b.splits)/2].Range.From)
 			st.stored, st.ownBytes = st.stored+part.Size, st.ownBytes+part.Size
 		}
 	}

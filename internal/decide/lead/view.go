@@ -301,6 +301,14 @@ func (w *Work) To() piece.Site { return w.key.to }
 // Inputs leaves out the broadcast tables, and the splits that no node holds.
 func (w *Work) Inputs() List[piece.File] { return List[piece.File]{w.inputs} }
 
+// Near lists those of its Inputs that it does best to run beside. Many sorts of work have none.
+func (w *Work) Near() List[piece.File] {
+	if w.key.op == Map {
+		return w.Inputs()
+	}
+	return List[piece.File]{w.near}
+}
+
 // Bytes is about what it reads of its Inputs.
 func (w *Work) Bytes() int64 { return w.bytes }
 

@@ -12,14 +12,15 @@ import (
 
 // Receiver chooses a node for another copy of a running job's file, which is never throttled. If no node
 // seems to have room it names one all the same, whose refusal then shows the lead that it is full.
-func (m *Manager) Receiver(f piece.File, holders []piece.Node) (to piece.Node, found bool) {
+// Files with the same lot go to the same node, unless that has them already or is a poor choice.
+func (m *Manager) Receiver(size int64, lot piece.Hash, holders []piece.Node) (to piece.Node, found bool) {
 	var held []*node
 	for _, name := range holders {
 		if n := m.node(name); n != nil {
 			held = append(held, n)
 		}
 	}
-	candidates := m.candidates(f, held, 0)
+	candidates := m.candidates(piece.File{Hash: lot, Size: size}, held, 0)
 	if len(candidates) == 0 {
 		return "", false
 	}

@@ -378,7 +378,7 @@ func TestACopyThatHangsIsMadeElsewhere(t *testing.T) {
 	for i := range 6 {
 		s.join(i)
 	}
-	to, _ := s.Receiver(piece.File{Hash: part.hash, Size: fileSize}, []piece.Node{name(0)})
+	to, _ := s.Receiver(fileSize, part.hash, []piece.Node{name(0)})
 	s.sick[to] = true
 	s.wait(soon)
 	s.expect("while the task hangs", part, 1)
@@ -528,7 +528,7 @@ func TestCopiesGoToOtherRacksAndByFreeSpace(t *testing.T) {
 	won := map[piece.Node]int{}
 	s.start()
 	for i := range 900 {
-		to, _ := s.Receiver(piece.File{Hash: s.store("load", i).hash, Size: fileSize}, []piece.Node{"a/0", "a/1"})
+		to, _ := s.Receiver(fileSize, s.store("load", i).hash, []piece.Node{"a/0", "a/1"})
 		won[to]++
 	}
 	if len(won) != 2 || won["a/4"] < 550 || won["a/4"] > 650 {

@@ -13,6 +13,8 @@ const (
 	// Between those, n groups have n times balance bytes each, so that the cost of more tasks and the gain of a
 	// shorter tail grow alike. Source: journal/placement.md, "How many groups", for the gain; by hand for the value.
 	balance = 8 << 10
+	// A seam that would leave a group only a leastSide-th of the even size is passed over. Source: by hand.
+	leastSide = 8
 )
 
 // How many marks. A sample crosses a link while that link has nothing else to do. Source: by hand.

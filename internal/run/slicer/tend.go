@@ -217,7 +217,7 @@ func (r *round) ration(ctx context.Context, chores []*chore, bytes int64) {
 	for _, c := range chores {
 		homes, _ := r.book.Homes(ctx, c.Family) // without them, the family's slices only take turns
 		turn := r.turns[c.Family]
-		if name := piece.Name(homes); name != turn.homes {
+		if name := piece.Name(homes.Bounds, homes.Sites); name != turn.homes {
 			turn = turns{homes: name}
 		}
 		alone := len(homes.Sites) == 0 || c.Copy != nil && turn.begun < steadyAfter

@@ -67,6 +67,7 @@ func (r *Router) cut(st *stage, open piece.Cover) rules.Cut {
 	samples := Samples(st.Stage)
 	r.Homing.choose(st, samples)
 	cut := rules.Cut{Open: open, Bounds: r.bounds(st, samples), Overlaps: sample.Overlaps(st.Spec(), samples)}
+	r.Homing.regrid(cut.Bounds)
 	st.proposed = sample.Held(samples, cut.Bounds)
 	for i, sh := range st.Shares() {
 		guide, batches := column(st.proposed, i), sh.Batches

@@ -14,8 +14,11 @@ func (r *Router) bounds(st *stage, samples []sample.Share) piece.Bounds {
 	if st.Spec().Single {
 		return nil
 	}
-	groups := r.groupsFor(st, samples)
-	return sample.CutAt(samples, r.Homing.edges(st, samples), max(groups, min(groups*r.finer(), finest)))
+	groups, edges := r.groupsFor(st, samples), r.Homing.edges(st, samples)
+	if r.finer() > 1 {
+		return sample.CutAt(samples, edges, max(groups, min(groups*r.finer(), finest)))
+	}
+	return r.Homing.cut(st, samples, edges, groups)
 }
 
 // finer is how many times smaller than usual the groups and bands must be, to fit on nearly full nodes.

@@ -120,6 +120,28 @@ func (h *Homing) edges(st *stage, samples []sample.Share) piece.Bounds {
 	return nil
 }
 
+// cut keeps a stage's groups in line with the parts of the slices that it makes or reads.
+func (h *Homing) cut(st *stage, samples []sample.Share, edges piece.Bounds, groups int) piece.Bounds {
+	if h.config.Family != nil {
+		return homes.CutSlice(h.family.Grid, samples, edges, groups)
+	}
+	var parts [][]piece.Part
+	for _, slice := range st.Slices() {
+		parts = append(parts, slice.Parts)
+	}
+	return homes.CutReader(parts, samples, edges, groups)
+}
+
+// regrid lets the family's later slices follow this one's bounds, if its grid did not fit.
+func (h *Homing) regrid(bounds piece.Bounds) {
+	if h.config.Family == nil || h.finer() > 1 {
+		return
+	}
+	if family, changed := homes.Regrid(h.family, bounds); changed {
+		h.family, h.unstored = family, true
+	}
+}
+
 // begin makes notes on a stage's new groups.
 func (h *Homing) begin(st *stage) {
 	if h.config.Family != nil {

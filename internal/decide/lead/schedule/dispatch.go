@@ -197,9 +197,17 @@ func (r *task) judge(fault lead.Fault, now time.Duration) {
 
 func (w *work) isUnderWay() bool { return w.Runs().Len() > 0 }
 
+// bulk lists the inputs by which a node is near to the work.
+func (w *work) bulk() lead.List[piece.File] {
+	if near := w.Near(); near.Len() > 0 {
+		return near
+	}
+	return w.Inputs()
+}
+
 // largest is the input that is most worth not fetching. It is the zero file if there is none.
 func (w *work) largest() (largest piece.File) {
-	for f := range w.Inputs().All() {
+	for f := range w.bulk().All() {
 		if f.Size > largest.Size || largest == (piece.File{}) {
 			largest = f
 		}
@@ -209,7 +217,7 @@ func (w *work) largest() (largest piece.File) {
 
 // localNode picks a free node that holds the task's input.
 func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
-	if w.isUnderWay() || w.Op() != lead.Map {
+	if w.isUnderWay() || w.Near().Len() == 0 {
 		return nil
 	}
 	holders := d.Holders(w.largest().Hash)
@@ -222,15 +230,7 @@ func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
 // nearest keeps those of the nodes that hold about as much of the work's input as any of them does. The home of a
 // batch has all of it. So do the other holders of its splits if those are of one load, until a repair scatters them.
 func (s *site) nearest(w *work, nodes []*lead.Node) (near []*lead.Node) {
-	held, most := make([]int64, len(nodes)), int64(0)
-	for f := range w.Inputs().All() {
-		for _, holder := range s.Holders(f.Hash) {
-			if i := slices.Index(nodes, holder); i >= 0 {
-				held[i] += f.Size
-				most = max(most, held[i])
-			}
-		}
-	}
+	held, most := s.held(w, nodes)
 	for i, n := range nodes {
 		if most-held[i] <= max(littleInput, most/nearParts) {
 			near = append(near, n)
@@ -239,21 +239,39 @@ func (s *site) nearest(w *work, nodes []*lead.Node) (near []*lead.Node) {
 	return near
 }
 
+// held gives the bytes of the work's bulk that each of the nodes has, and the most of those.
+func (s *site) held(w *work, nodes []*lead.Node) (held []int64, most int64) {
+	held = make([]int64, len(nodes))
+	for f := range w.bulk().All() {
+		for _, holder := range s.Holders(f.Hash) {
+			if i := slices.Index(nodes, holder); i >= 0 {
+				held[i] += f.Size
+				most = max(most, held[i])
+			}
+		}
+	}
+	return held, most
+}
+
 // anyNode picks any free node, once the task has waited long enough for a local one.
 func (d *dispatcher) anyNode(w *work, free []*lead.Node) *lead.Node {
-	if w.isUnderWay() || w.Op() == lead.Map && d.now-w.offeredAt < w.patience() {
+	if waited := d.now - w.offeredAt; w.isUnderWay() || waited < mostPatience && waited < d.patience(w) {
 		return nil
 	}
 	return d.idlest(d.untried(w, free), w.shunned(d.now))
 }
 
-// patience is how long a map waits for a node that has its input. That is as long as
+// patience is how long work waits for a node that has its input, up to mostPatience. For a map that is as long as
 // fetching it would take, so it loses at most twice what it would if it knew when a slot will be free.
-func (w *work) patience() time.Duration {
-	if w.Bytes() <= littleInput {
+func (s *site) patience(w *work) time.Duration {
+	switch {
+	case w.Bytes() <= littleInput || w.Near().Len() == 0:
 		return 0
+	case w.Op() == lead.Map:
+		return max(leastPatience, time.Duration(w.Bytes())*fetchPace)
 	}
-	return min(max(leastPatience, time.Duration(w.Bytes())*fetchPace), mostPatience)
+	_, spared := s.held(w, s.Holders(w.largest().Hash))
+	return time.Duration(min(spared, w.Bytes())) * nearPace
 }
 
 // shunned is the node that the work last failed on. It goes back there only if no other comes free for a while.

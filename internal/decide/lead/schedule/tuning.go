@@ -57,6 +57,9 @@ const (
 const (
 	// fetchPace is the time to fetch one byte from another node. Chosen: a network of 1 Gbps.
 	fetchPace = 8 * time.Nanosecond
+	// nearPace is how long the later tasks of a stage that reads slices wait for each byte that they would not have to fetch. Such a
+	// night is bound by its cores, and a fetch takes those of two nodes. Source: parts-in-line.md.
+	nearPace = 4 * fetchPace
 	// leastPatience is the shortest wait for a node that has a task's input. Chosen: fetching
 	// a split costs more than a small job's whole map of it.
 	leastPatience = 300 * time.Millisecond
