@@ -6644,7 +6644,9 @@ type Fingerprint struct {
 	// For a text file, the number of its bytes after decompression.
 	Size int64 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	// A hash of its inode and its modification time, which a rename keeps.
-	Inode         uint32 `protobuf:"fixed32,14,opt,name=inode,proto3" json:"inode,omitempty"`
+	Inode uint32 `protobuf:"fixed32,14,opt,name=inode,proto3" json:"inode,omitempty"`
+	// For a CSV file that has rows: 1 if it ends with a line break, and 2 if it does not.
+	LastLine      uint32 `protobuf:"varint,15,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6766,6 +6768,13 @@ func (x *Fingerprint) GetSize() int64 {
 func (x *Fingerprint) GetInode() uint32 {
 	if x != nil {
 		return x.Inode
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetLastLine() uint32 {
+	if x != nil {
+		return x.LastLine
 	}
 	return 0
 }
@@ -7403,7 +7412,9 @@ type BeginLoadResponse struct {
 	Expired int64 `protobuf:"varint,27,opt,name=expired,proto3" json:"expired,omitempty"`
 	// The addresses of nodes that will hold the load's splits: that of index i at place i modulo their number. Any node takes any
 	// split, but one that does not hold it has to pass it on whole. It is empty if every node holds every split.
-	Holders       []string `protobuf:"bytes,56,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []string `protobuf:"bytes,56,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Some source lacks its last line break, which all the CSV files that the table has from this site had.
+	EndsLines     bool `protobuf:"varint,57,opt,name=ends_lines,json=endsLines,proto3" json:"ends_lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7569,6 +7580,13 @@ func (x *BeginLoadResponse) GetHolders() []string {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *BeginLoadResponse) GetEndsLines() bool {
+	if x != nil {
+		return x.EndsLines
+	}
+	return false
 }
 
 // A Lookalike is a source that has most of the rows of a file which its site loaded into one other partition.
@@ -11374,7 +11392,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xcf\x02\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xec\x02\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -11389,7 +11407,8 @@ const file_braid_proto_rawDesc = "" +
 	"\vreal_folder\x18\f \x01(\aR\n" +
 	"realFolder\x12\x12\n" +
 	"\x04size\x18\r \x01(\x03R\x04size\x12\x14\n" +
-	"\x05inode\x18\x0e \x01(\aR\x05inodeJ\x04\b\n" +
+	"\x05inode\x18\x0e \x01(\aR\x05inode\x12\x1b\n" +
+	"\tlast_line\x18\x0f \x01(\rR\blastLineJ\x04\b\n" +
 	"\x10\v\"\x83\x02\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
@@ -11447,7 +11466,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"has_healed\x18\x1e \x01(\bR\thasHealed\x12\x18\n" +
 	"\acovered\x18  \x03(\x06R\acovered\x12(\n" +
-	"\x0fskip_duplicates\x18\xa4\x03 \x01(\bR\x0eskipDuplicatesJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\x8f\x05\n" +
+	"\x0fskip_duplicates\x18\xa4\x03 \x01(\bR\x0eskipDuplicatesJ\x04\b\x10\x10\x11J\x04\b\x1f\x10 \"\xae\x05\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -11472,7 +11491,9 @@ const file_braid_proto_rawDesc = "" +
 	"lookalikes\x18\x12 \x03(\v2\x13.braid.v1.LookalikeR\n" +
 	"lookalikes\x12\x18\n" +
 	"\aexpired\x18\x1b \x01(\x03R\aexpired\x12\x18\n" +
-	"\aholders\x188 \x03(\tR\aholders\"\x97\x01\n" +
+	"\aholders\x188 \x03(\tR\aholders\x12\x1d\n" +
+	"\n" +
+	"ends_lines\x189 \x01(\bR\tendsLines\"\x97\x01\n" +
 	"\tLookalike\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +

@@ -13,7 +13,7 @@ None of these was timed. The verdicts come from reading who uses a load's bounds
 |---|---|
 | Leave all out, as a rule does | Not built. A site whose partitions have no date is waited for by its rows' dates, so jobs would finish short. Every `BIGINT` would also be refused a change to `DOUBLE` |
 | Hash them | Not built. A hash has no order, and a guess confirms it |
-| Round numbers outwards too | Not built. A time in seconds and a telephone number look alike. If enough digits go to hide the one, a filter on the other no longer excludes the day that has expired. This is [M2900](bugs/M2900.md) |
+| **Round numbers outwards too** | Built later, with an exception for times. At first it was rejected: a time in seconds and a telephone number look alike. If enough digits go to hide the one, a filter on the other no longer excludes the day that has expired. See [M2900](bugs/M2900.md) |
 | **Keep three characters of text** | The bounds still hold, so no reader changes. Dates that are written as text, and values that name a partition, stay whole |
 
 ## Errors

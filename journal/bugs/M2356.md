@@ -1,34 +1,38 @@
 # M2356: A copy of a file under another day counts twice if it looks just like a snapshot's second day
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
 [The review of 571efa79](review-of-571efa79.md) listed it under L9.
 A file of 100 rows is corrected in one, renamed, and loaded under the next day. A job counts 200. So it does for an unchanged copy in the second day of an attached folder. Both look like the next day of a snapshot, which [M140](M140.md) and [M143](M143.md) chose to accept.
 
-## What has been done
+## The fix
 
-A loaded file is now refused if it has nearly all the rows of a file in one other partition, and another name without any digit, such as `mended.csv`.
-A program gives the next snapshot the same name, or one with a date or a serial number. `TestALoadedFileIsKnownAgain` in `internal/run/load` tests that.
+A file is refused if it has nearly all of the 30 or more rows of a file in one other partition, whether it is loaded or attached, and whatever it is called (`tabledb/lookalike.go`, and `copiesAmong`).
+Two guesses went: that a name with a digit, a weekday or a month is a snapshot's, and that an attached location needs three partitions before a copy is suspect.
 
-Two cases are left: a changed copy under such a snapshot's name, and an unchanged one on an attached table's second day. No rule can tell them from sound input.
-The story `secondDayOfASnapshot` has the same kind of folders, names and bytes as this script's attached half, and there 200 is the right count.
-Only a declaration that a table holds snapshots could settle it, and to demand one would stop every such table's second night.
+A snapshot's second day is, byte for byte, such a copy. So it takes a declaration: `--append` on that day, `--replace` in the nightly script, or `braid attach --append` at any time.
+A load records that its rows recur, and that marks the table as one of snapshots, at every site. So the days after the second need no flag.
+A first version marked only the file. By reading, a snapshot of which a third changes daily would then have been refused every few weeks, whenever its sample of eight rows missed a likeness and then found one.
 
-## The test
+No existing table stops. Its loaded files do not say that their rows were new, and only a copy of one that does is refused. Its attachment lacks `DoubtsCopies`, which leaves it the old rule for equal bytes.
 
-`check/bugs/M2356_copy_under_another_day_counts_twice.py` is expected to fail.
+## What it cost
 
-## Safer defaults that were weighed
+A new table of daily snapshots stops once, on its second night, unless its script or its attachment has the flag from the start. The refusal names the flag, and jobs wait meanwhile.
+That is why the rule was first rejected. It was taken in the end because the other choice is a wrong count in silence, and not only on the second day: a loaded copy under its original's name passed on any day.
 
-A default may change only if a sound night still runs unattended, and ordinary files still load.
-
-| Rule | Why not |
+| Other rule | Why not |
 |---|---|
-| Refuse the copy unless the table is declared as one of snapshots | The refusal comes on the second night, when nobody is watching, and not at the first load, when nothing shows that a declaration is needed. Every small dimension table that is exported daily would stop once |
+| Refuse only once the table has shown that its rows do not recur | No sound night stops, but the copy still counts twice on the second day |
 | Ask for the declaration at the first load | Every table would need it, so no ordinary first load would work |
 | Skip the copy | A snapshot's second day would be missing, which is as wrong |
 
-`--duplicates skip` does not help either, since it compares files only within one partition.
+A file that has under 30 rows, or of which over a quarter has changed, is still taken for a new one. So is a changed copy of a file that was loaded before the upgrade, even under a name that was refused until then.
+
+## The test
+
+`check/bugs/M2356_copy_under_another_day_counts_twice.py`, `TestALoadedFileIsKnownAgain` in `internal/run/load` and the story `secondDayOfASnapshot` in `internal/run/attach` show the bug without the fix.
+`TestADailySnapshotNeedsAFlagOnlyOnItsSecondDay` has the sound nights.

@@ -1,34 +1,34 @@
-# M2357: A CSV file that is cut inside its last value loads with the shortened value
+# M2357: A CSV file that is cut inside its last value loads with the shortened value, if its site has shown no other way to end a file
 
 Kind: wrong answer
-Status: open
+Status: a limit
 
 ## How it showed, and its cause
 
 [The review of 571efa79](review-of-571efa79.md) listed it under L11.
 `2500` is cut to `25`, and the sum is 125 for 2,600. The load exits with 0, and only notes that the final line break is missing.
 
-## What has been done
+## What is mended
 
-It is mended where there is evidence. A load refuses such a file if most of the command's plain CSV files, loaded or not, end with a line break (`refuseCut` in `load/doubts.go`,
-and `TestAFileThatAloneLacksItsLastLineBreakIsRefused`). That covers a nightly folder.
+Each load records whether its CSV files ended with a line break (`tabledb/last_lines.go`). If all that a site has given a table did, a file without one is refused, whether it is loaded or attached.
+So from a site's second file on, the unattended nights are covered. If a writer has changed, `--trust-rows` is needed once, since the table then has a file of that kind.
+A first load also refuses such a file if most of the command's other files have the break.
 
-It stays open for a file that is loaded alone or attached. The cut file is, byte for byte, the whole file of a writer that omits the last break, as RFC 4180 allows.
-So no rule can refuse the one and accept the other. Refusing both would stop every such writer's sound nights, and would still miss a cut at a row's end.
-Only the writer can close this, by renaming a file once it is whole, or by compressing it.
+## Why the rest cannot be mended
 
-## The test
-
-`check/bugs/M2357_csv_cut_in_its_last_value_loads.py` is expected to fail.
-
-## Safer defaults that were weighed
-
-A default may change only if a sound night still runs unattended, and ordinary files still load.
+Two cases are left: a site's first file, and the files of a writer that never adds the break. There the cut file is, byte for byte, a whole file that RFC 4180 allows, and nothing else is known of its writer.
+A cut at a row's end shows in no case. Only the writer can close this, by renaming a file once it is whole, or by compressing it.
 
 | Rule | Why not |
 |---|---|
-| Refuse a missing last line break until the table is told once to allow it | Such a file is ordinary: RFC 4180 allows it, and `"\n".join(rows)` writes it. Its first load would be refused, and so would a night on which one of a table's writers changes |
-| Refuse it only if the site's earlier files all had the break | The same for a new writer, or for a correction that was typed by hand. It also leaves this reproduction open, whose file is its table's first |
+| Refuse the first file too, until the table is told once to allow it | It is one condition in `EndsLines`. But such a file is ordinary: many editors save it, and `"\n".join(rows)` writes it. Everyone who has one would be refused at their first try, and would pass the flag without a thought. So it would catch only a first file that is cut, where the load already says that the break is missing |
 | Set the last line aside under `--on-error quarantine` | A writer that omits the break would lose a sound row of every file |
 
-Each would also catch only a cut in the last value, and none at a row's end. One more case is now refused: where the header ends with a delimiter, a row without it.
+## What it cost
+
+A correction that is saved without the break needs `--trust-rows`, and the site's files are then not checked until that load has left the table. Loads from before disk format 15 have no such record, so the check begins with a site's second load after the upgrade.
+
+## The test
+
+`TestAFileThatLacksTheLastLineBreakOfItsSitesEarlierFilesIsRefused` in `internal/run/load` and the story `fileIsCutInItsLastValue` in `internal/run/attach` have the mended cases.
+`check/bugs/M2357_csv_cut_in_its_last_value_loads.py` has a first file, and is expected to fail.

@@ -142,7 +142,7 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 		return fmt.Errorf("%w: %s and %s seem to have the same rows.\n  If one is a copy: move it away.\n"+
 			"  If both should count: run `braid attach` at %s with --append, which holds for later files too", core.ErrInvalid, one, other, site)
 	}
-	has, copyOf := newLikeness(site, files), copiesAmong(files[len(files)-len(listing.Old):], site)
+	has, copyOf := newLikeness(site, files), copiesAmong(files[len(files)-len(listing.Old):], listing.Attachment)
 	originalOf := originalsAmong(listing.Rewritten, listing.Overwritten, own)
 	for _, s := range listing.New {
 		f, how := has.find(s, true, listing.Since == 0)
@@ -150,7 +150,7 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 			f, how = originalOf(s)
 		}
 		if f == nil {
-			f, how = copyOf(s), sameBytes
+			f, how = copyOf(s)
 		}
 		if f == nil {
 			continue
@@ -165,7 +165,7 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 		}
 		return fmt.Errorf("%w: %s %s %s.\n"+
 			"  If it is that file, or a version of it: %s.\n"+
-			"  If all its rows are new: run `braid attach` at %s with --append, which holds for later files too", core.ErrInvalid, s.Path, how, t.describeFile(f), remedy, site)
+			"  If all its rows are new, as a daily snapshot's are: run `braid attach` at %s with --append, which holds for later files too", core.ErrInvalid, s.Path, how, t.describeFile(f), remedy, site)
 	}
 	return err
 }
@@ -195,41 +195,26 @@ func originalsAmong(rewritten []Source, overwritten map[piece.ID]bool, own *Load
 	}
 }
 
-// habitFrom is how many partitions of any kind show that a location's files do not usually come again.
+// habitFrom is how many partitions show that the files of an attachment without DoubtsCopies do not usually come again.
 const habitFrom = 3
 
-// copiesAmong gives the search for the one file that a later one of many rows is a copy of, in another partition. Where
-// files come again day after day, that one would resemble its own forerunners, and so it is not found.
-func copiesAmong(old []*loadedFile, site piece.Site) func(Source) *loadedFile {
-	index, partitions := indexRows(old, site), map[string]bool{}
+// copiesAmong gives the search for the one file that a later one is a copy of, in another partition. Where
+// files come again day after day, that one resembles its own forerunners, and so it is not found.
+func copiesAmong(old []*loadedFile, at Attachment) func(Source) (_ *loadedFile, how string) {
+	index, partitions := indexRows(old, at.Site), map[string]bool{}
 	for _, f := range old {
 		partitions[f.Partition] = true
 	}
-	return func(s Source) *loadedFile {
-		f := index.lookalike(s)
-		if f == nil || f.content() != s.content() || !s.Fingerprint.hasManyRows() {
-			return nil
+	return func(s Source) (*loadedFile, string) {
+		switch f := index.lookalike(s); {
+		case f == nil || !s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint) || index.recurs(f.Source):
+		case f.content() == s.content() && (at.DoubtsCopies || len(partitions) >= habitFrom):
+			return f, sameBytes
+		case at.DoubtsCopies:
+			return f, "has nearly all the rows of"
 		}
-		// With fewer, it takes other rows on another day, if the copy is on another day. Another country on the same day shows nothing.
-		differs := differingColumns(f.Partition, s.Partition)
-		if len(partitions) >= habitFrom || slices.ContainsFunc(old, func(other *loadedFile) bool {
-			return other.Fingerprint.hasManyRows() && slices.Equal(differingColumns(f.Partition, other.Partition), differs)
-		}) {
-			return f
-		}
-		return nil
+		return nil, ""
 	}
-}
-
-// differingColumns lists the columns of one partition that do not have the same value in another.
-func differingColumns(one, other string) (columns []string) {
-	others := partition.Guess(other)
-	for _, term := range partition.Guess(one) {
-		if !(partition.Partition{term}).Contains(others) {
-			columns = append(columns, term.Column)
-		}
-	}
-	return columns
 }
 
 // EqualFiles finds two files of many rows in one partition that have the same bytes or the same outline.

@@ -135,6 +135,7 @@ func (c *comparison) choose(ctx context.Context, l *Ledger, h History) (begun Lo
 	if begun.Sources, begun.Appended, err = c.fresh(); err == nil {
 		err = l.apartFromAttached(ctx, now, c, &begun)
 	}
+	begun.EndsLines = lastLinesOf(begun.Sources)&Unended != 0 && EndsLines(now.Loads, c.site)
 	return begun, nil, err
 }
 
@@ -175,7 +176,7 @@ func (t Table) foresee(begun *Loading, load Load, c *comparison) (err error) {
 		}
 		return err
 	}
-	if begun.Lookalikes, err = c.lookalikes(begun.Sources); err != nil || len(c.Replace) == 0 {
+	if begun.Lookalikes, err = c.lookalikes(t, begun.Sources); err != nil || len(c.Replace) == 0 {
 		return err
 	}
 	return t.foreseeReplacement(begun, load, c)

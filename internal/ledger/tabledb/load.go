@@ -31,6 +31,8 @@ type Loading struct {
 	Widenings drift.Widenings
 	// PartitionedBy is as the function of that name gives it.
 	PartitionedBy []string
+	// EndsLines is as the function of that name gives it, if some source lacks its last line break.
+	EndsLines bool
 	// Heals says that the sources are those of lost splits, and add no row. Later
 	// then has the files to offer again once this load has been committed.
 	Heals bool
@@ -271,8 +273,9 @@ func summed(open Load, sources []Source, listed Listed, regions piece.Regions) (
 	draft = DraftSources(open.ID, sources)
 	load = Load{
 		ID: open.ID, Site: open.Site, Partitions: partitions, Stats: publicStats(listed.columns, listed.summary), Values: listed.summary.Values,
-		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)),
+		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Names: lowest(namesOf(sources)), LastLines: lastLinesOf(sources),
 	}
+	load.Recurs = slices.ContainsFunc(sources, func(s Source) bool { return s.Fingerprint.Recurs })
 	load.RowMarks, load.Contents, load.FileMarks = rowMarksOf(sources), contentsOf(sources, load.Marks), fileMarksOf(sources)
 	return load, draft, nil
 }

@@ -1,17 +1,13 @@
 package tabledb
 
-// This file finds a file that was changed and put in another partition. Its rows alone prove nothing, since a
-// daily snapshot has nearly yesterday's rows every night. So a refusal takes a second sign.
+// This file finds a file that was changed and put in another partition. A daily snapshot also has nearly yesterday's rows, and
+// on its second day nothing tells it from such a copy. So that day needs a flag, and the later ones do not (journal/bugs/M2356.md).
 
 import (
 	"fmt"
-	"path"
 	"slices"
-	"strings"
-	"time"
-	"unicode"
+	"sync"
 
-	"braid/internal/base/fileformat"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 )
@@ -101,60 +97,44 @@ type Lookalike struct {
 	Refusal string
 }
 
-// lookalikes refuses a replacement that seems to be meant for another partition, and lists the sources that may have moved.
+// lookalikes refuses a copy, and a replacement that seems to be meant for another partition. It lists the sources that
+// may have moved, and marks those that recur.
 //
-// The sign of the first is that the file is a version of nothing which it replaces. Where it replaces nothing at
+// The sign of such a replacement is that the file is a version of nothing which it replaces. Where it replaces nothing at
 // all, that counts only if the earlier load did not have the flag too, since a script may always give it.
-func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error) {
-	if found = c.beginnings(sources); c.Append {
-		return found, nil
-	}
+func (c *comparison) lookalikes(t Table, sources []Source) (found []Lookalike, err error) {
+	found = c.beginnings(sources)
 	staying, going, hasRows := indexRows(c.loaded, c.site), indexRows(c.replacing, c.site), map[string]bool{}
 	for _, f := range c.replacing {
 		hasRows[f.Partition] = hasRows[f.Partition] || !f.Fingerprint.Empty
 	}
-	for _, s := range sources {
+	holdsSnapshots := sync.OnceValue(func() bool { return slices.ContainsFunc(t.Loads, func(load Load) bool { return load.Recurs }) })
+	for i, s := range sources {
+		if own := &sources[i].Fingerprint; s.Partition != "" && own.hasManyRows() {
+			own.Recurs = staying.recurs(s)
+			own.Novel = !own.Recurs
+		}
 		switch f := staying.lookalike(s); {
-		case f == nil || len(going.like(s)) > 0:
+		case f == nil || c.Append || len(going.like(s)) > 0:
 		case len(c.Replace) > 0 && (hasRows[s.Partition] || !f.load.Replacing):
 			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "and with nothing that it would replace"))
+		case len(c.Replace) == 0 && f.Fingerprint.Novel && s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint) && !holdsSnapshots():
+			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "and has few others"))
 		case f.offered == nil && f.Fingerprint.Name == s.Fingerprint.Name:
 			found = append(found, Lookalike{Source: s.ID, Of: f.Source, Refusal: c.misplaced(s, f, "which has gone from its folder")})
-		case s.isRenamedCopyOf(f.Source):
-			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "under another name"))
 		}
 	}
 	return found, nil
 }
 
-// isRenamedCopyOf reports whether a source has nearly all of a file's rows, under a name that the next snapshot would not
-// have. A program gives that the same name, or one that follows its partition.
-func (s Source) isRenamedCopyOf(other Source) bool {
-	return s.Fingerprint.Name != other.Fingerprint.Name && s.Path != "" && !s.isNamedInSeries() && s.Fingerprint.hasNearlyAllRowsOf(other.Fingerprint)
-}
-
-// isNamedInSeries reports whether a file's name has a number, a weekday, a month, or a word of its partition's values.
-func (s Source) isNamedInSeries() bool {
-	words := func(text string) []string {
-		return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
-	}
-	var values []string
-	for folder := range strings.SplitSeq(s.Partition, "/") {
-		_, value, _ := strings.Cut(folder, "=")
-		values = append(values, words(value)...)
-	}
-	stem := fileformat.Stem(path.Base(s.Path))
-	return strings.ContainsAny(stem, "0123456789") || slices.ContainsFunc(words(stem), func(word string) bool {
-		return slices.Contains(values, word) || slices.ContainsFunc([]string{"Mon", "Monday", "Jan", "January"}, func(layout string) bool {
-			_, err := time.Parse(layout, word)
-			return err == nil
-		})
-	})
+// recurs reports whether another partition has most of a source's rows.
+func (index rowIndex) recurs(s Source) bool {
+	return slices.ContainsFunc(index.like(s), func(f *loadedFile) bool { return f.Partition != s.Partition })
 }
 
 func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {
 	return fmt.Sprintf("%s has rows in common with %s, %s.\n"+
 		"  If it corrects that file: put it in a folder %s with the other files of that partition, and load that with --replace.\n"+
 		"  If that file was in the wrong partition: first `%s`, which drops all the files that this load put there; load those again that did belong.\n"+
-		"  If its rows are new, as a daily snapshot's are: add --append.", s.Path, f.describe(), sign, f.Partition, DropCommand(c.table, f.unit()))
+		"  If its rows are new, as a daily snapshot's are: add --append. The days after it then need no flag.", s.Path, f.describe(), sign, f.Partition, DropCommand(c.table, f.unit()))
 }

@@ -61,6 +61,12 @@ type Fingerprint struct {
 	Ahead int64 `cbor:"40,keyasint,omitempty"`
 	// Member says which load brought it, if that has been merged with others.
 	Member *Member `cbor:"41,keyasint,omitempty"`
+	// Recurs says that another partition had most of its rows when it was loaded, as one has those of a daily snapshot, and Novel that none had.
+	// BeginLoad sets them, for a file of many rows. Loads from before disk format 15 have neither, and so their tables' snapshots need no flag.
+	Novel  bool `cbor:"440,keyasint,omitempty"`
+	Recurs bool `cbor:"442,keyasint,omitempty"`
+	// LastLine is set for a CSV file that has rows.
+	LastLine LastLines `cbor:"441,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.

@@ -118,6 +118,10 @@ type Load struct {
 	FileMarks []uint32 `cbor:"356,keyasint,omitempty"`
 	// OwedMarks, of an open load, stand for the files that its command owed when the record was written. Without any, it may owe every file.
 	OwedMarks []uint32 `cbor:"430,keyasint,omitempty"`
+	// Recurs says that one of its files does. That marks its table as one of snapshots.
+	Recurs bool `cbor:"442,keyasint,omitempty"`
+	// LastLines has the LastLine of each of its files. Loads from before disk format 15 lack it.
+	LastLines LastLines `cbor:"441,keyasint,omitempty"`
 	// Replacing says that it was made with --replace, whether or not anything gave way.
 	Replacing bool `cbor:"Replacing,omitempty"`
 	// Appended says that some of its files would have been refused without --append.

@@ -41,6 +41,7 @@ type lister struct {
 	holders       map[piece.Hash][]piece.Node // of the converted splits, and of lists
 	notes         []string                    // for the user, about columns
 	partitionedBy []string
+	endsLines     bool
 	contents      map[piece.ID]tabledb.Fingerprint // of the files that were read, by their sources' IDs
 	byUser        bool                             // and not for a job
 	archived      []file                           // that are new, or must be read again
@@ -67,6 +68,7 @@ func (d *desk) list(ctx context.Context, q Question, known *memory, tell func(st
 		return Answer{}, nil
 	case !attached:
 		at = *q.New
+		at.DoubtsCopies = true
 		if err := d.checkFormat(ctx, &at); err != nil {
 			return Answer{}, err
 		}
@@ -149,6 +151,7 @@ func (l *lister) listFiles(ctx context.Context, q Question, table tabledb.Table,
 			return Answer{}, err
 		}
 		l.Columns, l.Widenings, l.partitionedBy = table.Columns, table.Widenings, l.partitionColumns(table, listed)
+		l.endsLines = tabledb.EndsLines(table.Loads, l.site)
 		at, err = l.record(ctx, q.Table, unread, func() error {
 			listed = l.leaveOutCopies(audit, l.leaveOutArchived(audit, listed), records)
 			l.recordLengthsRead(audit)

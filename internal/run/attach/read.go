@@ -44,6 +44,7 @@ type lot struct {
 	Columns       []piece.Column
 	Widenings     drift.Widenings
 	PartitionedBy []string
+	EndsLines     bool
 	Types         map[string]string
 	Text          textfile.Options
 }
@@ -76,7 +77,7 @@ func (l *lister) lots(table string, files []file) (lots []lot) {
 	var size int64
 	for i, f := range files {
 		if i == 0 || size+f.Size > lotBytes || len(lots[len(lots)-1].Files) == kernel.FilesAtOnce {
-			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, PartitionedBy: l.partitionedBy, Types: l.Types, Text: l.Text}), 0
+			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, PartitionedBy: l.partitionedBy, EndsLines: l.endsLines, Types: l.Types, Text: l.Text}), 0
 		}
 		last := &lots[len(lots)-1]
 		last.Files, last.SplitBytes, size = append(last.Files, l.logs.describe(f)), append(last.SplitBytes, sizer.SplitBytes(f.Partition)), size+f.Size
@@ -259,7 +260,7 @@ func (r reader) readCopies(ctx context.Context) (y yield, err error) {
 }
 
 func (r reader) target() load.Target {
-	return load.Target{Table: r.Table, Has: r.Columns, Widenings: r.Widenings, PartitionedBy: r.PartitionedBy, Types: r.Types, Text: r.Text}
+	return load.Target{Table: r.Table, Has: r.Columns, Widenings: r.Widenings, PartitionedBy: r.PartitionedBy, EndsLines: r.EndsLines, Types: r.Types, Text: r.Text}
 }
 
 func (r reader) each(ctx context.Context, do func(context.Context, int) error) error {

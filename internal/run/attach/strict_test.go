@@ -192,7 +192,10 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 		w.refused("c", "(?s)"+key+" "+c.how+" s3://logs/"+day+"hour=5/.*move one of them away.*--append", "sql", "FROM t")
 		w.s3.Remove(t, key)
 	}
-	w.write(day+"hour=6/a.csv", text(1, 100)) // its rows differ by their hour
+	w.write(day+"hour=6/a.csv", text(1, 100))
+	w.refused("c", "hour=6/a.csv has the same bytes as .*hour=5/", "sql", "FROM t")
+	w.write(day+"hour=5/a.csv", text(1001, 1100))
+	w.write(day+"hour=5/equal.csv", text(2001, 2100))
 	count("300")
 
 	w.write(day+"hour=6/a.jsonl", `{"n": 1}`)
@@ -226,7 +229,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
-	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot, w.copyOverAnotherFile} {
+	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot, w.copyOverAnotherFile, w.fileIsCutInItsLastValue} {
 		story(text)
 	}
 }
@@ -268,19 +271,37 @@ func (w *world) copyOverAnotherFile(text func(from, to int) string) {
 	}
 }
 
-// Neither two countries nor a day without rows show that a location's files differ from day to day.
+// Nothing tells it from a stray copy, so its location needs --append, beforehand or then.
 func (w *world) secondDayOfASnapshot(text func(from, to int) string) {
 	w.write("prices/day=2024-03-01/country=de/x.csv", text(1, 100))
 	w.write("prices/day=2024-03-01/country=fr/x.csv", text(1001, 1100))
 	w.write("staff/day=2024-02-29/x.csv", text(1, 0))
 	w.write("staff/day=2024-03-01/x.csv", text(1, 100))
-	w.Do("a", "attach", "prices", "s3://logs/prices")
+	w.Do("a", "attach", "prices", "s3://logs/prices", "--append")
 	w.Do("a", "attach", "staff", "s3://logs/staff")
 	w.write("prices/day=2024-03-02/country=de/x.csv", text(1, 100))
 	w.write("prices/day=2024-03-02/country=fr/x.csv", text(1001, 1100))
-	w.write("staff/day=2024-03-02/x.csv", text(1, 100))
-	if got := w.Do("c", "sql", "SELECT (SELECT count(*) FROM prices) AS prices, count(*) AS staff FROM staff"); got != "prices,staff\n400,200\n" {
+	w.write("staff/day=2024-03-02/x.csv", text(1, 101))
+	w.refused("c", "day=2024-03-02/x.csv has nearly all the rows of .*day=2024-03-01/x.csv", "sql", "SELECT count(*) FROM staff")
+	w.Do("a", "attach", "staff", "s3://logs/staff", "--append")
+	if got := w.Do("c", "sql", "SELECT (SELECT count(*) FROM prices) AS prices, count(*) AS staff FROM staff"); got != "prices,staff\n400,201\n" {
 		w.t.Errorf("the counts are %q", got)
+	}
+}
+
+func (w *world) fileIsCutInItsLastValue(func(from, to int) string) {
+	w.write("cut/day=2024-03-01/x.csv", "n\n100\n")
+	w.Do("a", "attach", "cut", "s3://logs/cut")
+	w.write("cut/day=2024-03-02/x.csv", "n\n25")
+	w.refused("c", "day=2024-03-02/x.csv: it does not end with a line break", "sql", "SELECT sum(n) AS n FROM cut")
+	w.write("cut/day=2024-03-02/x.csv", "n\n2500\n")
+	if got := w.Do("c", "sql", "SELECT sum(n) AS n FROM cut"); got != "n\n2600\n" {
+		w.t.Errorf("the sum is %q", got)
+	}
+	w.write("cut/day=2024-03-03/x.csv", "n\n1")
+	w.Do("a", "attach", "cut", "s3://logs/cut", "--trust-rows")
+	if got := w.Do("c", "sql", "SELECT sum(n) AS n FROM cut"); got != "n\n2601\n" {
+		w.t.Errorf("with --trust-rows the sum is %q", got)
 	}
 }
 

@@ -32,6 +32,8 @@ type Target struct {
 	Healing bool
 	// ReadsAnew says that the files replace the very rows that gave the table its types, or may.
 	ReadsAnew bool
+	// EndsLines says that all the CSV files which the table has from this site ended with a line break.
+	EndsLines bool
 	// Extent is how much of each text file its types are inferred from.
 	Extent textfile.Extent
 }
@@ -43,7 +45,7 @@ func (t Target) Conversion(sources []kernel.Source, chosen Choice, dir string) k
 
 func (l *loader) target() Target {
 	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), PartitionedBy: l.open.PartitionedBy, Types: l.Types, Text: l.Text, Extent: l.extent,
-		Healing: l.open.Heals, ReadsAnew: l.open.ReadsAnew, Widenings: l.open.Widenings}
+		Healing: l.open.Heals, ReadsAnew: l.open.ReadsAnew, Widenings: l.open.Widenings, EndsLines: l.open.EndsLines}
 }
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {

@@ -24,3 +24,16 @@ func TestAFileThatAloneLacksItsLastLineBreakIsRefused(t *testing.T) {
 		t.Error("--trust-rows did not load just the new file")
 	}
 }
+
+func TestAFileThatLacksTheLastLineBreakOfItsSitesEarlierFilesIsRefused(t *testing.T) {
+	s := startSite(t, 1)
+	spec := load.Spec{Table: "t"}
+	s.wantLoad(spec, s.write(t.TempDir(), "a.csv", "k\n100\n"), 1, "")
+	cut := s.write(t.TempDir(), "b.csv", "k\n25")
+	s.wantLoad(spec, cut, 0, "as this site's earlier files do")
+	trusting := spec
+	trusting.Text.TrustRows = true
+	s.wantLoad(trusting, cut, 1, "")
+	s.wantLoad(spec, s.write(t.TempDir(), "c.csv", "k\n300\n"), 1, "")
+	s.wantLoad(spec, s.write(t.TempDir(), "d.csv", "k\n400"), 1, "")
+}

@@ -53,6 +53,10 @@ func (l chooser) refuseDoubts() error {
 			return misfit("%s: pandas has stored its index %q only as a range in the footer, so the rows would lack that column; "+
 				"write it with to_parquet(index=True), or add --trust-rows to do without it", s.Path, s.RangeIndex)
 		}
+		if s.Unended && l.EndsLines {
+			return misfit("%s: it does not end with a line break, as this site's earlier files do, so its last value may have been cut short; "+
+				"load it once it is whole%s, which the table then remembers", s.Path, textfile.OrTrust)
+		}
 		if s.WideIntegers {
 			return misfit("%s: it has integers of 128 bits, which braid would read as bytes; write them as Int64 or Decimal, or add --trust-rows to keep the bytes", s.Path)
 		}

@@ -5,6 +5,7 @@ package load
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -72,10 +73,16 @@ func fingerprint(ctx context.Context, pool *kernel.Pool, path string, text textf
 	if err != nil {
 		return nil, nil, undecodable{fmt.Errorf("read %s: %w; correct the file or leave it out, and load again", path, err)}
 	}
+	lastLine := tabledb.Ended
+	if len(bytes.Trim(rows.line, "\x00")) > 0 { // a line break of UTF-16 may end with a zero
+		lastLine = tabledb.Unended
+	}
 	rows.endLine()
 	f = &api.Fingerprint{Content: content.Sum(nil)[:len(piece.ID{})], Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower, Size: rows.size}
 	if !format.IsText() {
 		err = sampleTyped(ctx, pool, path, format, f)
+	} else if format == fileformat.CSV && !f.Empty {
+		f.LastLine = uint32(lastLine)
 	}
 	return stored.Sum(nil), f, err
 }
@@ -92,7 +99,8 @@ func Describe(ctx context.Context, pool *kernel.Pool, local kernel.Source, name 
 		return tabledb.Fingerprint{}, err
 	}
 	named := source{path: name, partition: local.Partition}
-	return tabledb.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample, Outline: f.Outline}, nil
+	return tabledb.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample, Outline: f.Outline,
+		LastLine: tabledb.LastLines(f.LastLine)}, nil
 }
 
 // ContentOfFirst is the Content that a file would have if it ended after so many bytes, once decompressed.

@@ -45,8 +45,18 @@ func TestALoadedFileIsKnownAgain(t *testing.T) {
 
 	spec = load.Spec{Table: "stray"}
 	s.wantLoad(spec, s.write(t.TempDir(), "day=1/scans.csv", numbered(0, 100)), 100, "")
-	s.wantLoad(spec, s.write(t.TempDir(), "day=2/mended.csv", numbered(1, 100)), 0, "under another name")
-	s.wantLoad(spec, s.write(t.TempDir(), "day=2/scans-2.csv", numbered(1, 100)), 100, "")
+	for _, name := range []string{"mended.csv", "scans.csv", "scans-2.csv"} {
+		s.wantLoad(spec, s.write(t.TempDir(), "day=2/"+name, numbered(1, 100)), 0, "has few others")
+	}
+}
+
+func TestADailySnapshotNeedsAFlagOnlyOnItsSecondDay(t *testing.T) {
+	s := startSite(t, 1)
+	for day, first := range []int{0, 1, 2, 500, 501} { // the last day resembles only the one before it
+		dir := s.write(t.TempDir(), fmt.Sprintf("day=%d/staff.csv", day), numbered(first, 100))
+		s.wantLoad(load.Spec{Table: "told", Append: day == 1}, dir, 100, "")
+		s.wantLoad(load.Spec{Table: "replaced", Replace: true}, dir, 100, "")
+	}
 }
 
 // rotateAtRandom plays nights of a log. The model knows only how many rows each file has: whatever the old files are

@@ -70,7 +70,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site, SourcesHash: begun.SourcesHash[:]},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(nodes), Slots: int32(nodes * s.Pool.Slots()),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), LaterHeals: each(begun.LaterHeals, func(n int) int64 { return int64(n) }),
-		Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy, Widenings: begun.Widenings,
+		Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy, Widenings: begun.Widenings, EndsLines: begun.EndsLines,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
 		Notes: begun.Notes, Expired: int64(begun.Expired), Lookalikes: each(begun.Lookalikes, lookalikeOf), Holders: deal.Receivers(s.Mesh, begun.ID),
 	}, nil
@@ -297,6 +297,7 @@ func parseSource(s *api.Source) (tabledb.Source, error) {
 			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), tabledb.SampleRows)
 		}
 		source.Fingerprint = tabledb.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp, Inode: f.Inode, Size: f.Size}
+		source.Fingerprint.LastLine = tabledb.LastLines(f.LastLine)
 	}
 	return source, checkPartition(s.Partition)
 }
