@@ -49,6 +49,8 @@ type Fate struct {
 	// backups are those on record then. Any other is taken later, and so names nothing that this fate gives up.
 	backups heldBackups
 	names   uint64 // of a kept owner; see hashOfNames
+	// manifest is the file that lists an output's parts, if it has one.
+	manifest piece.Hash
 }
 
 // Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
@@ -80,8 +82,8 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 	}
 	if fate.Hold, err = holdOn(ctx, l, owner, fate); err != nil {
 		return Fate{}, err
-	} else if fate.Hold != (Hold{}) {
-		fate.Surplus = nil
+	} else if fate.Surplus, err = ResidencyOf(l.Local()).surplusDespiteHold(ctx, owner, fate); err != nil {
+		return Fate{}, err
 	}
 	// A restore may have been from too old a copy. What this ledger calls dead may then be an output or a load that a
 	// newer copy names: a job that it shows as open may have finished, or a move been committed.
@@ -136,6 +138,9 @@ func (l *Ledger) attemptFate(ctx context.Context, id tabledb.JobID, attempt piec
 	fate.Files, fate.Surplus, fate.names = map[piece.Hash]bool{}, contents.surplusAt(l.Self.Node().Site()), hashOfOutput(job)
 	for _, file := range contents.Files {
 		fate.Files[file.Hash] = true
+	}
+	if len(contents.Files) > len(contents.Parts) {
+		fate.manifest = contents.Files[len(contents.Parts)].Hash
 	}
 	return fate, nil
 }

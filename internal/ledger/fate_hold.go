@@ -15,6 +15,7 @@ import (
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
+	"braid/internal/ledger/tabledb"
 )
 
 // secondSiteWithin is how long a Fate waits for the second site. If that takes longer, the files stay until they are asked about again,
@@ -72,6 +73,22 @@ func holdOn(ctx context.Context, l *Ledger, owner piece.Owner, fate Fate) (Hold,
 	lagged := l.holds.secondLagged.Load()
 	mayWait := lagged == nil || time.Since(*lagged) > secondSiteRest
 	return Hold{secondSite: !secondSiteHas(ctx, l, fate.revision, mayWait)}, nil
+}
+
+// surplusDespiteHold gives the surplus copies that may go. A backup holds none of a part outside its region. The two sites that
+// have taken its place hold it for the backup instead, and after a restore they add themselves to the manifest (keep/adopt.go).
+// They must read the manifest for that, so its own file stays where the backup has it.
+func (r Residency) surplusDespiteHold(ctx context.Context, owner piece.Owner, fate Fate) ([]piece.Hash, error) {
+	if fate.Hold == (Hold{}) || len(fate.Surplus) == 0 {
+		return fate.Surplus, nil
+	} else if fate.Hold.secondSite {
+		return nil, nil
+	}
+	job, _ := tabledb.JobOf(owner)
+	if region, err := r.OfOutput(ctx, job); err != nil || region.Allows(r.l.Self.Node().Site()) {
+		return nil, err
+	}
+	return slices.DeleteFunc(fate.Surplus, func(file piece.Hash) bool { return file == fate.manifest }), nil
 }
 
 // namesMore reports whether a backup may name files of an owner that a fate does not keep.

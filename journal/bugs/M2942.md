@@ -1,7 +1,7 @@
 # M2942: While a backup holds them, an output's files stay outside the region of a late residency rule
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it shows, and its cause
 
@@ -10,11 +10,18 @@ The declaration says so, and a new backup has them deleted. The doctor does not 
 
 The backup's manifests name those copies, and `Ledger.FateOfStock` deletes nothing that a backup names.
 
-## What a fix needs
+## The fix
 
-None was built. To delete the copies at once would lose the output in a restore, if both of its old sites are outside the region.
-A restored ledger would first have to look for a missing part at sites that its manifest does not name, and take those into the manifest.
+A backup no longer holds a surplus copy of a part at a site outside the output's region (`surplusDespiteHold` in `ledger/fate_hold.go`).
+
+This was first thought to need a search after a restore, since the backup may name only sites that have deleted their copies. That search was there already, for another purpose:
+each site names itself for the files that it has of an output whose manifest lacks it (`keep/adopt.go`). The new holders keep the files for as long as the backup holds the output, and repair then copies them back.
+A large manifest's own file stays, since they need it for that.
+
+## What it cost
+
+After a restore such an output is unreadable until its new sites are up and have looked at their disks. An output that is no longer kept is not moved, and so stays ([M4100](M4100.md)).
 
 ## The test
 
-`check/bugs/M2942_backup_keeps_restricted_files_outside_their_region.py` shows it.
+`check/bugs/M2942_backup_keeps_restricted_files_outside_their_region.py` shows the bug without the fix. It also restores a backup that names neither of the table's sites.

@@ -58,7 +58,7 @@ func (r residencies) Restrict(ctx context.Context, req *api.RestrictRequest) (_ 
 	if _, holds, err := backups.Newest(ctx); err != nil {
 		return nil, fmt.Errorf("the rule is in force; repeat the command to see what is left at other sites: %w", err)
 	} else if holds {
-		notes = append(notes, "the newest backup holds the files that outputs had at other sites when it was taken; once no outputs are left to move, take a new backup to have those deleted")
+		notes = append(notes, "the newest backup holds the files of outputs that have been replaced or dropped since it was taken, at other sites too; take a new backup to have those deleted")
 	}
 	if backups.JustRestored() {
 		notes = append(notes, "the ledger has just been restored, so files at other sites stay until their nodes have run for a day")
