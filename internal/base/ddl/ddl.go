@@ -157,6 +157,7 @@ const (
 type Statement struct {
 	Verb Verb
 	Definition
+	// Replace stands for OR REPLACE, which also lets a rename take the place of a table or a view.
 	Replace bool
 	// Lenient stands for IF EXISTS, or for IF NOT EXISTS in a Create.
 	Lenient bool

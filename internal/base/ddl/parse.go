@@ -216,6 +216,7 @@ func (p *parser) alter(s *Statement) {
 		p.fail("only RENAME TO is supported; change anything else with CREATE OR REPLACE, and a loaded table's columns with `braid load` and `braid drop`")
 	}
 	s.NewName = p.name()
+	s.Replace = p.take("or replace")
 }
 
 // target reads the name of what a statement is about.

@@ -12,6 +12,7 @@ var statements = map[string]string{
 	"CREATE FUNCTION s.f(a, b := [1, ')']) AS g(a, b)":                          "{CREATE {macro s f SELECT (g(a, b)\n) [{{} a } {{} b [1, ')']}] false <nil> } false false false  [] <nil> <nil>}",
 	"CREATE MACRO f() AS TABLE SELECT 1, 2":                                     "{CREATE {macro  f SELECT 1, 2 [] true <nil> } false false false  [] <nil> <nil>}",
 	"drop schema if exists braid.s cascade":                                     "{DROP {schema s   [] false <nil> } false true true  [] <nil> <nil>}",
+	"ALTER TABLE s.t RENAME TO u OR REPLACE":                                    "{ALTER {table s t  [] false <nil> } true false false u [] <nil> <nil>}",
 	"ALTER TABLE s.t RENAME TO u":                                               "{ALTER {table s t  [] false <nil> } false false false u [] <nil> <nil>}",
 	"CREATE TABLE t PARTITIONED BY (a, b) AS FROM u":                            "{CREATE {table  t FROM u [] false <nil> } false false false  [a b] <nil> <nil>}",
 

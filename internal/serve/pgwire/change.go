@@ -283,7 +283,7 @@ func (c *change) rename(s *session, statement *ddl.Statement) error {
 	found, err := c.find(s, statement)
 	if err != nil {
 		return err
-	} else if found != c.table || !c.creates || c.replaces || c.dropped != nil && keyOf(c.dropped) == keyOf(found) {
+	} else if found != c.table || !c.creates || c.replaces || statement.Replace || c.dropped != nil && keyOf(c.dropped) == keyOf(found) {
 		return refuseSecond(statement)
 	} else if key := ddl.KeyOf(ddl.Table, found.Schema, statement.NewName); c.at(key) != nil {
 		return errorf(tableExists, "%s already exists", key)

@@ -105,7 +105,7 @@ func TestADbtModelFollowsItsJobWhenItsNodeDies(t *testing.T) {
 	}
 	jobs, err := c.At("a").Jobs(c.Context(), &api.JobsRequest{})
 	c.Must(err)
-	if runs := slices.DeleteFunc(jobs, func(job *api.Job) bool { return job.Table != "total" }); len(runs) != 1 {
+	if runs := slices.DeleteFunc(jobs, func(job *api.Job) bool { return !strings.HasPrefix(job.Table, "total") }); len(runs) != 1 {
 		t.Errorf("the model was run as %v, want once", runs)
 	}
 	if got := c.Do("a", "sql", "FROM checked"); !strings.HasSuffix(got, "\n5,9\n") {

@@ -305,8 +305,8 @@ func (d *definer) rename(ctx context.Context, old ledger.Definition) (j ledger.J
 	found, err := d.find(ctx, key)
 	if err != nil {
 		return j, err
-	} else if found[0].Exists() {
-		return j, refuse("Catalog Error: %s %s already exists; drop it first", found[0].Kind, key)
+	} else if found[0].Exists() && !d.Replace {
+		return j, refuse("Catalog Error: %s %s already exists; drop it first, or end the statement with OR REPLACE", found[0].Kind, key)
 	}
 	if err := cmp.Or(checkNewName(old.Kind, d.NewName), d.checkNotOther(ctx, key), d.checkNoCircle(ctx, old, key)); err != nil {
 		return j, err

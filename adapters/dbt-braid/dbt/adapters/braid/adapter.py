@@ -6,6 +6,7 @@ from typing import Any
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.braid.connections import BraidConnectionManager, logger
+from dbt.adapters.braid.redirect import Redirect
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtRuntimeError
 
@@ -76,8 +77,27 @@ class BraidAdapter(SQLAdapter):
         return breaches + [f"{name} is missing from the contract" for name in types]
 
     @available
-    def signature(self) -> str:
-        return self.connections.signature()
+    def redirect(self, model: BaseRelation, staged: BaseRelation, put_off: list[str], caller: Callable[[], str]) -> str:
+        """Runs the body of a call block with a staged table in a model's place."""
+        self.connections.local.redirect = Redirect(model, staged, put_off)
+        try:
+            return caller()
+        finally:
+            del self.connections.local.redirect
+
+    @available
+    def standing_for(self, relation: BaseRelation) -> str:
+        """Gives the name under which the catalog has a relation's present columns."""
+        return self.connections.redirected(f"from {relation}").removeprefix("from ")
+
+    @available
+    def reads_or_writes(self, sql: str, model: BaseRelation) -> bool:
+        return Redirect(model, model.incorporate(path={"identifier": "__dbt_staged"})).changes(sql)
+
+    @available
+    def is_plain_template(self, text: str) -> bool:
+        """Says whether some Jinja only fills in names, so that rendering it sends no statement."""
+        return not re.search(r"\{[{%]", PLAIN_EXPRESSION.sub("", text))
 
     @available
     def takes_rows_from(self, sql: str, relation: BaseRelation) -> bool:
@@ -141,7 +161,7 @@ class BraidAdapter(SQLAdapter):
                 self.execute(statements[0])
                 del statements[0]
         except DbtRuntimeError as error:
-            logger.error(f"a failed model could not be put back ({error}); run it again, or undo it with: {'; '.join(map(str.strip, statements))}")
+            logger.error(f"a failed model could not be cleared away ({error}); its next run does that, as does: {'; '.join(map(str.strip, statements))}")
 
     @available
     def typed_time(self, expression: object) -> str:
@@ -176,6 +196,7 @@ FAMILIES = [re.compile(names, re.DOTALL) for names in (
     r"STRUCT\(.*\)", r"MAP\(.*\)", r".*\]",
 )]
 QUOTED_OR_COMMENT = re.compile(r"""((?<!\w)[eE]'(?:\\.|[^'\\])*'|'[^']*'|"[^"]*"|\$(\w*)\$.*?\$\2\$)|--[^\n]*|/\*.*?\*/""", re.DOTALL)
+PLAIN_EXPRESSION = re.compile(r"\{\{\s*(?:[\w.]+|(?:ref|source|var|env_var)\([^(){}]*\))\s*\}\}")
 NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
 EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")
 # This finds the integers and decimals in a type as DuckDB spells it, and a decimal's places.

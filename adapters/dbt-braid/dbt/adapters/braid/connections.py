@@ -58,6 +58,7 @@ class BraidConnectionManager(SQLConnectionManager):
     def __init__(self, *args, **kwargs):
         super().__init__(*args, **kwargs)
         self.cancelled = threading.Event()
+        self.local = threading.local()
 
     @classmethod
     def open(cls, connection):
@@ -71,6 +72,7 @@ class BraidConnectionManager(SQLConnectionManager):
         """Sends the SQL again if its answer is lost. A statement outlives its connection, so a model that gave up would
         replace its table later all the same, and without its hooks. With the id, a repeat waits for the first try's job."""
         connection = self.get_thread_connection()
+        sql = self.redirected(sql)
         resend_id, settings = str(uuid.uuid4()), connection.handle.settings
         for attempt in range(MOST_RESENDS + 1):
             try:
@@ -93,8 +95,11 @@ class BraidConnectionManager(SQLConnectionManager):
                         f"{error.msg}\nIt is not known whether the statement has taken effect, or will; look for it in `braid jobs`, and run the model again"
                     ) from error
 
+    def redirected(self, sql: str) -> str:
+        return self.local.redirect.apply(sql) if hasattr(self.local, "redirect") else sql
+
     def signature(self) -> str:
-        """A comment that names the model, by which a later run tells the model's statements from others in the history of jobs."""
+        """A comment that names the model in the history of jobs."""
         return f"/* dbt {quote(str(self.get_thread_connection().name), safe='')} */"
 
     def end_session(self):

@@ -15,7 +15,7 @@
   {% call statement('columns', fetch_result=True) %}
     select attname, coalesce(col_description(attrelid, attnum), format_type(atttypid, atttypmod))
     from pg_attribute
-    where attrelid = to_regclass('{{ relation }}')
+    where attrelid = to_regclass('{{ adapter.standing_for(relation) }}')
     order by attnum
   {% endcall %}
   {{ return(sql_convert_columns_in_relation(load_result('columns').table)) }}

@@ -4,7 +4,6 @@
 {% materialization incremental, adapter='braid' %}
   {% set relation = this.incorporate(type='table') %}
   {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
-  {% do braid_recover(relation) %}
   {% set existing = load_cached_relation(this) %}
   {% if existing is none or existing.is_view or should_full_refresh() %}
     {{ return(braid_replace('table', sql)) }}
@@ -13,58 +12,77 @@
   {% do braid_check_config() %}
   {% do braid_run_pre_hooks() %}
   {% do braid_revoke_others(relation) %}
-  {% call adapter.again_if_types_change() %}
-    {% do braid_write_rows(existing, relation, strategy, braid_under_contract('table', relation, sql)) %}
-  {% endcall %}
-  {% do braid_drop_leftover(make_backup_relation(relation, 'table')) %}
-  {{ run_hooks(post_hooks, inside_transaction=True) }}
-  {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% if braid_post_hooks_may_read() or braid_loses_values(relation, sql) %}
+    {% call(staged, put_off) braid_stage(relation, grown=existing) %}
+      {% do braid_grow(staged, strategy) %}
+      {% do braid_run_post_hooks_on(staged, put_off) %}
+    {% endcall %}
+  {% else %}
+    {% do braid_grow(relation, strategy) %}
+    {{ run_hooks(post_hooks, inside_transaction=True) }}
+  {% endif %}
   {% do braid_grant(relation) %}
+  {{ run_hooks(post_hooks, inside_transaction=False) }}
   {{ return({'relations': [relation]}) }}
 {% endmaterialization %}
 
 {# The statement's job may wait for a load, or list attached files, that widens a source once more. It then fails before it has changed anything. #}
-{% macro braid_write_rows(existing, relation, strategy, query) %}
-  {% set columns, checks, undo = braid_apply_schema_changes(existing, relation, query) %}
-  {% set source = '(\n' ~ query ~ '\n)' %}
-  {% call adapter.undo_on_failure(undo) %}
+{% macro braid_grow(relation, strategy) %}
+  {% call adapter.again_if_types_change() %}
+    {% set query = braid_under_contract('table', this, sql) %}
+    {% set columns, checks = braid_apply_schema_changes(relation, query) %}
+    {% set source = '(\n' ~ query ~ '\n)' %}
     {% do run_query('set braid.fixed_types = on') %}
-    {% call statement('main') -%}
-      {{ config.get('sql_header') or '' }}
-      {{ strategy({
-        'target_relation': relation, 'unique_key': config.get('unique_key'),
-        'temp_relation': '(select * replace (' ~ checks | join(', ') ~ ') from ' ~ source ~ ')' if checks else source,
-        'dest_columns': columns or adapter.get_columns_in_relation(relation),
-        'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
-      }) }}
-    {%- endcall %}
+    {% call adapter.undo_on_failure([]) %}
+      {% call statement('main') -%}
+        {{ config.get('sql_header') or '' }}
+        {{ strategy({
+          'target_relation': relation, 'unique_key': config.get('unique_key'),
+          'temp_relation': '(select * replace (' ~ checks | join(', ') ~ ') from ' ~ source ~ ')' if checks else source,
+          'dest_columns': columns or adapter.get_columns_in_relation(relation),
+          'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
+        }) }}
+      {%- endcall %}
+    {% endcall %}
+    {% do run_query('set braid.fixed_types = off') %}
   {% endcall %}
-  {% do run_query('set braid.fixed_types = off') %}
 {% endmacro %}
 
-{# Gives the query's columns, unless on_schema_change is ignore. A view shows them without running the query.
-   It also gives the checks of braid_widen, and the statements that undo a change which loses values, since the model may yet fail. #}
-{% macro braid_apply_schema_changes(existing, relation, query) %}
-  {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
-  {% set view = make_temp_relation(relation).incorporate(type='view') %}
+{# The body is given a view of the query, which shows its columns without running it. #}
+{% macro braid_describe(query) %}
+  {% set body, view = caller, make_temp_relation(this).incorporate(type='view') %}
   {% do braid_drop_leftover(view) %}
   {% do braid_revoke_others(view) %}
   {% do run_query(braid_create('view', view, query)) %}
-  {% set columns, checks, undo = [], [], [] %}
   {% call adapter.undo_on_failure([get_drop_sql(view)]) %}
-    {% set changes = check_for_schema_changes(view, relation) if approach == 'sync_all_columns' else {} %}
-    {% if changes.get('target_not_in_source') or changes.get('new_target_types') %}
-      {% do undo.extend(braid_way_back(existing, relation)) %}
-    {% endif %}
-    {% call adapter.undo_on_failure(undo) %}
-      {% do columns.extend(process_schema_changes(approach, view, relation)) %}
+    {% do body(view) %}
+  {% endcall %}
+  {% do run_query(get_drop_sql(view)) %}
+  {% do adapter.cache_dropped(view) %}
+{% endmacro %}
+
+{# Says whether on_schema_change would drop a column or change its type, which must not outlast a model that then fails. #}
+{% macro braid_loses_values(relation, query) %}
+  {% set changes = {} %}
+  {% if config.get('on_schema_change') == 'sync_all_columns' %}
+    {% call(view) braid_describe(query) %}
+      {% do changes.update(check_for_schema_changes(view, relation)) %}
     {% endcall %}
+  {% endif %}
+  {{ return(changes.get('target_not_in_source') or changes.get('new_target_types')) }}
+{% endmacro %}
+
+{# Gives the query's columns, unless on_schema_change is ignore, and the checks of braid_widen. #}
+{% macro braid_apply_schema_changes(relation, query) %}
+  {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
+  {% set columns, checks = [], [] %}
+  {% call(view) braid_describe(query) %}
+    {% do columns.extend(process_schema_changes(approach, view, relation)) %}
     {% if approach in ['ignore', 'append_new_columns'] %}
       {% do checks.extend(braid_widen(relation, adapter.get_columns_in_relation(view))) %}
     {% endif %}
   {% endcall %}
-  {% do run_query(get_drop_sql(view)) %}
-  {{ return((columns, checks, undo)) }}
+  {{ return((columns, checks)) }}
 {% endmacro %}
 
 {% macro braid__get_incremental_default_sql(args) %}

@@ -28,45 +28,28 @@
 {% macro braid_replace(kind, query) %}
   {% do braid_check_config() %}
   {% set relation = this.incorporate(type=kind) %}
-  {% do braid_recover(relation) %}
   {% set existing = load_cached_relation(this) %}
 
   {% do braid_run_pre_hooks() %}
   {% set query = braid_under_contract(kind, relation, query) %}
-  {% do braid_drop_leftover(make_intermediate_relation(relation)) %}
   {% do braid_revoke_others(relation) %}
-  {% if existing is not none and existing.type != kind %}
-    {% set undo = braid_change_kind(existing, relation, query) %}
+  {% if post_hooks | selectattr('transaction') | list or existing is not none and existing.type != kind %}
+    {% call(staged, put_off) braid_stage(relation) %}
+      {% do braid_build(staged, query) %}
+      {% do braid_run_post_hooks_on(staged, put_off) %}
+    {% endcall %}
   {% else %}
-    {% set undo = braid_way_back(existing, relation) if post_hooks else [] %}
-    {% call statement('main') -%}
-      {{ braid_create(kind, relation, query) }}
-    {%- endcall %}
+    {% do braid_build(relation, query) %}
   {% endif %}
-  {# A post-hook must see the new rows under the model's name, and there is no transaction to roll back. #}
-  {% call adapter.undo_on_failure(undo) %}
-    {{ run_hooks(post_hooks, inside_transaction=True) }}
-    {{ run_hooks(post_hooks, inside_transaction=False) }}
-  {% endcall %}
-  {% do braid_drop_leftover(make_backup_relation(relation, kind)) %}
   {% do braid_grant(relation) %}
+  {{ run_hooks(post_hooks, inside_transaction=False) }}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
-{# No statement changes a table into a view, or back. So the new one is made first, and the old one is set aside. Gives the statements that undo this. #}
-{% macro braid_change_kind(existing, relation, query) %}
-  {% set fresh = make_intermediate_relation(relation) %}
-  {% set old = make_backup_relation(relation, existing.type) %}
-  {% do braid_revoke_others(fresh) %}
+{% macro braid_build(relation, query) %}
   {% call statement('main') -%}
-    {{ braid_create(relation.type, fresh, query) }}
+    {{ braid_create(relation.type, relation, query) }}
   {%- endcall %}
-  {% do braid_drop_leftover(old) %}
-  {% do adapter.rename_relation(existing, old) %}
-  {% call adapter.undo_on_failure([braid_rename(old, relation)]) %}
-    {% do adapter.rename_relation(fresh, relation) %}
-  {% endcall %}
-  {{ return(braid_put_back(old, relation)) }}
 {% endmacro %}
 
 {% macro braid_drop_leftover(relation) %}
@@ -85,7 +68,7 @@
 
 {% macro braid_create(kind, relation, query) -%}
   {{ config.get('sql_header') or '' }}
-  create or replace {{ kind }} {{ relation }} {{ adapter.signature() }} {{ braid_partitioned_by() if kind == 'table' }} as
+  create or replace {{ kind }} {{ relation }} {{ braid_partitioned_by() if kind == 'table' }} as
 {{ query }}
 {%- endmacro %}
 

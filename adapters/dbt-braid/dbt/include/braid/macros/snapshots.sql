@@ -4,7 +4,16 @@
   {% do braid_check_config() %}
   {% do braid_revoke_others(this) %}
   {# The staging table reads the snapshot, and so is as closed as that. To revoke its name would close the snapshot to its grantees too. #}
-  {{ return(dbt.materialization_snapshot_default()) }}
+  {% if not braid_post_hooks_may_read() %}
+    {{ return(dbt.materialization_snapshot_default()) }}
+  {% endif %}
+  {% set relation = this.incorporate(type='table') %}
+  {% call(staged, put_off) braid_stage(relation, grown=load_cached_relation(this)) %}
+    {% call adapter.redirect(this, staged, put_off) %}
+      {% do dbt.materialization_snapshot_default() %}
+    {% endcall %}
+  {% endcall %}
+  {{ return({'relations': [relation]}) }}
 {% endmaterialization %}
 
 {# A snapshot's plain timestamps are in UTC. But beside times that have a zone, DuckDB would read one in the session's zone. #}
