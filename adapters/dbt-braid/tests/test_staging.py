@@ -13,12 +13,13 @@ HOOKS = """post_hook=[
   "{% if execute %}{{ 'select 1 / typo' if adapter.get_columns_in_relation(this) | length < 2 }}{% endif %} select error('rejected') from {{ this }} where n < 0",
 ]"""
 ROW = "select {{ var('k') }} as k, -1 as n"
+CONFIG = "{{ config(" + HOOKS + ", "
 MODELS = {
-    "whole.sql": "{{ config(materialized='table', %s) }} %s" % (HOOKS, ROW),
-    "growing.sql": "{{ config(materialized='incremental', partition_by='k', %s) }} %s" % (HOOKS, ROW),
-    "shown.sql": "{{ config(materialized='view', %s) }} select {{ var('k') }} as k, k * 10 as n" % HOOKS,
+    "whole.sql": CONFIG + "materialized='table') }} " + ROW,
+    "growing.sql": CONFIG + "materialized='incremental', partition_by='k') }} " + ROW,
+    "shown.sql": CONFIG + "materialized='view') }} select {{ var('k') }} as k, k * 10 as n",
 }
-SNAPSHOT = "{%% snapshot history %%} {{ config(unique_key='k', strategy='check', check_cols=['k'], %s) }} %s {%% endsnapshot %%}" % (HOOKS, ROW)
+SNAPSHOT = "{% snapshot history %} " + CONFIG + "unique_key='k', strategy='check', check_cols=['k']) }} " + ROW + " {% endsnapshot %}"
 
 
 class TestHooksThatCheck:

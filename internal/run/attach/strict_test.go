@@ -160,17 +160,19 @@ func TestAnAttachedFileCountsOnce(t *testing.T) {
 	}
 }
 
+func numberLines(from, to int) string {
+	lines := "n\n"
+	for n := from; n <= to; n++ {
+		lines += fmt.Sprintln(n)
+	}
+	return lines
+}
+
 func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	t.Parallel()
 	w := start(t)
 	const day = "t/day=2024-03-01/"
-	text := func(from, to int) string {
-		lines := "n\n"
-		for n := from; n <= to; n++ {
-			lines += fmt.Sprintln(n)
-		}
-		return lines
-	}
+	text := numberLines
 	count := func(want string) {
 		t.Helper()
 		if got := w.Do("c", "sql", "SELECT count(*) AS n FROM t"); got != "n\n"+want+"\n" {

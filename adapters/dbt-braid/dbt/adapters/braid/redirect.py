@@ -3,7 +3,7 @@
 import re
 from dataclasses import dataclass, field
 
-from dbt.adapters.base import BaseRelation
+from dbt.adapters.base import BaseRelation  # type: ignore[import-not-found]
 
 TEXT = r"""(?<!\w)[eE]'(?:\\.|[^'\\])*'|'[^']*'|\$(?P<tag>\w*)\$.*?\$(?P=tag)\$"""
 COMMENT = r"--[^\n]*|/\*.*?\*/"
