@@ -12,6 +12,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [What the work on the links gained](shorter-night.md): `backlog` is 1.06 times faster, not 1.3; another trade's night 1.2
 - [One market for all jobs](one-market.md): the largest job posts what a byte on each link costs it, and the others pay; 5% faster, since the links that bind were full already
 - [Jobs that others wait for go first](chains-first.md): their rank said so, but two quotas of slots went before it
+- [The first bytes of a cold night, and its small jobs](first-bytes.md): where their 12 s go; a burst goes first, behind the job that can send soonest
 - [Why the cold night had become slower](cold-regression.md): one planner rule, found by each job's bytes; what placement, fewer bytes and small jobs still lack
 - [Planning the whole night](whole-night.md): a miss; three changes to asking gained 10% in the simulator, a real night with them lost up to 13%, and they were out until the real cause was found
 - [One price for a core and a byte](one-price.md): one rule for coding, packing and asking, in place of four thresholds; its gain is not shown

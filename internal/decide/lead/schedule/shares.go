@@ -46,10 +46,11 @@ type pool struct {
 	forOverdue   quota
 	forLinks     quota
 	forOvertaken quota
-	// forHeaviest and then forBrief go before that, while large jobs have a long spell of work.
-	forHeaviest quota
+	// forFeeder and then forBrief go before that, while large jobs have a long spell of work or small ones come in a burst.
+	forFeeder   quota
 	forBrief    quota
 	inLongSpell bool
+	feeder      *job // see feederAmong
 	// tendedAt is when one of its jobs last had a slot from the neglected jobs' quota. A new pool joins at the back,
 	// or users who come and go would always go before one who stays.
 	tendedAt time.Duration
@@ -105,7 +106,7 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 		p.forLinks.accrue(linksShare*own, elapsed)
 		p.forOvertaken.accrue(overtakenShare*own, elapsed)
 		p.forBrief.accrue(briefShare*own, elapsed)
-		p.forHeaviest.accrue(heaviestShare*own, elapsed)
+		p.forFeeder.accrue(feederShare*own, elapsed)
 		p.watchSupply(own)
 		p.watchSpell(own)
 	}
@@ -145,8 +146,6 @@ type tenancy struct {
 	overtaken, arrivedAt time.Duration
 	// canWait says that it is large, but that the links have enough to carry without it.
 	canWait bool
-	// endsLast says that it is the largest, and needs the links for longer than the slots need for all the pool's work.
-	endsLast bool
 }
 
 // count notes that the job has taken a slot, or with -1 that it has left one.

@@ -17,8 +17,11 @@ const (
 	// briefShare of them goes before that, to brief jobs, once large ones have queued longSpell of work for each slot (small-jobs-at-size.md).
 	briefShare = 0.9
 	longSpell  = 14 * time.Second
-	// heaviestShare goes before even that, to a job that will end the night, so that the links do not wait for every brief one (cold-head-and-tail.md).
-	heaviestShare = 1.0 / 3
+	// Small jobs have that share too while burstOf of them wait. Fewer are served well enough beside the slots. Chosen (first-bytes.md).
+	burstOf = 8
+	// feederShare goes before even that, to the job that feeds the links, so that they do not wait for every brief one. Its bytes must
+	// take at least feederLasts of the time that the slots need for the other jobs, since a rank gives only half to all of their time (first-bytes.md).
+	feederShare, feederLasts = 1.0 / 3, 1.0 / 2
 	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled jobs
 	// take turns with it, since one that never ends would be the oldest for ever. Chosen.
 	starvingShare = 1.0 / 16

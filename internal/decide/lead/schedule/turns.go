@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
+	"braid/internal/decide/lead"
 )
 
 // This file says who is offered slots, in what order. It follows shares.go, and then rank.
@@ -168,54 +169,57 @@ func (p *pool) turns() (turns []turn) {
 	return turns
 }
 
-// turnsAmong orders jobs that are equally urgent. Overdue jobs have their quota first, the oldest first. The links' quota goes to the largest job that they need.
-// Every lead sees the same ranks, so all work on the same one. Overtaken jobs have a quota next, the oldest first, and the rest goes by rank.
+// turnsAmong orders jobs that are equally urgent. Overdue jobs have their quota first, the oldest first. The links' quota goes to the job that
+// feeds them, and then to the largest that they need. Every lead sees the same ranks, so all work on the same one.
+// Overtaken jobs have a quota next, the oldest first, and the rest goes by rank.
 //
 // A job that others wait for has the links' quota before all but the overdue ones, the longest chain first. The jobs behind it cannot
 // begin until it ends, and would otherwise run one after another on an idle cluster (journal/chains-first.md).
 //
-// What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
-// So in a long spell of large work they have a quota that goes first. In a short one they lose little by waiting, and the links would lose much.
-// A job whose bytes will take longer than all that work keeps a smaller quota even then, since the night ends when they have crossed.
+// What that quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
+// So in a long spell of large work they have a quota that goes first, and so have the small ones among them in a burst.
+// The job that feeds the links keeps a smaller quota even then, since the night ends when the bytes have crossed.
 func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
 	}
-	overdue, overtaken := oldestFirst(peers, (*job).isOverdue), oldestFirst(peers, (*job).isOvertaken)
-	for _, a := range overdue {
-		turns = append(turns, turn{job: a, quota: &p.forOverdue})
-	}
-	for _, a := range peers {
-		if a.isAwaited() {
-			turns = append(turns, turn{job: a, quota: &p.forLinks})
+	add := func(q *quota, jobs []*job) {
+		for _, a := range jobs {
+			turns = append(turns, turn{job: a, quota: q})
 		}
 	}
-	for _, a := range peers {
-		if p.inLongSpell && a.endsLast {
-			turns = append(turns, turn{job: a, quota: &p.forHeaviest})
-		}
+	overdue, feeder := oldestFirst(peers, (*job).isOverdue), only(peers, func(a *job) bool { return a == p.feeder })
+	small := only(peers, func(a *job) bool { return a.isSmall() && !a.isStalled() })
+	add(&p.forOverdue, overdue)
+	add(&p.forLinks, only(peers, (*job).isAwaited))
+	if p.inLongSpell || len(small) >= burstOf {
+		add(&p.forFeeder, feeder)
 	}
-	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
-		if p.inLongSpell && a.isBrief() {
-			turns = append(turns, turn{job: a, quota: &p.forBrief})
-		}
+	if len(small) >= burstOf {
+		add(&p.forBrief, small)
 	}
-	for _, a := range largestFirst(peers) {
-		if !a.canWait {
-			turns = append(turns, turn{job: a, quota: &p.forLinks})
-		}
+	if p.inLongSpell {
+		add(&p.forBrief, overdue)
+		add(&p.forBrief, only(peers, func(a *job) bool { return a.isBrief() && !a.isOverdue() }))
 	}
-	for _, a := range overtaken {
-		turns = append(turns, turn{job: a, quota: &p.forOvertaken})
-	}
-	for _, a := range peers {
-		turns = append(turns, turn{job: a})
-	}
+	add(&p.forLinks, feeder)
+	add(&p.forLinks, only(largestFirst(peers), func(a *job) bool { return !a.canWait }))
+	add(&p.forOvertaken, oldestFirst(peers, (*job).isOvertaken))
+	add(nil, peers)
 	return turns
 }
 
+func only(jobs []*job, keep func(*job) bool) (kept []*job) {
+	for _, a := range jobs {
+		if keep(a) {
+			kept = append(kept, a)
+		}
+	}
+	return kept
+}
+
 func oldestFirst(jobs []*job, keep func(*job) bool) []*job {
-	kept := slices.DeleteFunc(slices.Clone(jobs), func(a *job) bool { return !keep(a) })
+	kept := only(jobs, keep)
 	slices.SortStableFunc(kept, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
 	return kept
 }
@@ -232,18 +236,43 @@ func largestFirst(jobs []*job) []*job {
 func (p *pool) watchSupply(slots float64) {
 	var queued time.Duration
 	for _, a := range p.jobs {
-		queued, a.canWait, a.endsLast = queued+a.Load(), false, false
+		queued, a.canWait = queued+a.Load(), false
 	}
+	p.feeder = feederAmong(p.jobs, queued, slots)
 	supply := map[int64]float64{} // seconds, by deadline
 	for _, a := range largestFirst(p.jobs) {
 		rank := a.Rank()
 		// A job that has finished no task may be large only by a wrong guess. One that later jobs keep overtaking has waited enough.
 		a.canWait = supply[rank.Deadline]*slots > queued.Seconds() && a.longestTask > 0 && a.overtaken < overtakenAfter
 		if !rank.Stalled && !a.IsRationed() { // or it keeps no link busy
-			a.endsLast = supply[rank.Deadline] == 0 && rank.LeastSeconds()*slots > queued.Seconds()
 			supply[rank.Deadline] += rank.LeastSeconds()
 		}
 	}
+}
+
+// feederAmong picks the job that is to keep the links busy while the slots work through their queue, or none. Its bytes must last for about that long.
+// The largest such job may have many seconds to map before its first byte leaves. So until one of them is sending, the one with least
+// to map goes first, as in Johnson's rule for two machines in a row (journal/first-bytes.md).
+func feederAmong(jobs []*job, queued time.Duration, slots float64) (feeder *job) {
+	for _, a := range largestFirst(jobs) {
+		onLinks := a.Rank().LeastSeconds() - a.Load().Seconds()/slots
+		switch {
+		case a.Rank().Stalled || a.IsRationed() || onLinks <= feederLasts*(queued-a.Load()).Seconds()/slots:
+		case a.isSending():
+			return a
+		case a.wantsSlots() && (feeder == nil || a.Load() < feeder.Load()):
+			feeder = a
+		}
+	}
+	return feeder
+}
+
+// isSending reports whether one of the job's stages has been divided into many groups, whose pieces may leave.
+func (a *job) isSending() bool {
+	return a.Stages().Any(func(st *lead.Stage) bool {
+		_, few, laidOut := st.Exchange()
+		return laidOut && !few && !st.IsResting()
+	})
 }
 
 // watchSpell notes when large jobs' work has become long, and when it is over. Between

@@ -246,6 +246,19 @@ func TestTheHeadOfTheLongestChainGoesBeforeLargerAndBrieferJobs(t *testing.T) {
 	}
 }
 
+func TestABurstOfSmallJobsGoesBeforeAllButTheJobThatFeedsTheLinks(t *testing.T) {
+	r := newRace(18)
+	r.enterWith("largest", piece.Rank{Work: 37, Seq: 1}, time.Second, 100)
+	r.enterWith("quickest to map", piece.Rank{Work: 35, Seq: 2}, time.Second, 20)
+	r.run(3 * time.Second) // until their maps have been timed
+	for i := range 8 {
+		r.enterWith(piece.Owner(fmt.Sprint("small", i)), piece.Rank{Work: 22, Seq: int64(3 + i)}, time.Second, 4)
+	}
+	if got := r.shares(); got["quickest to map"] < 0.3 || got["quickest to map"]+got["largest"] > 0.45 {
+		t.Errorf("the shares are %v", got)
+	}
+}
+
 func TestAJobBeginsWithProbesFromAllOverItsShare(t *testing.T) {
 	r := newRace(14)
 	r.enter("large", piece.Rank{Work: 28, Seq: 1}, time.Hour)
