@@ -14,7 +14,7 @@ from writers import await_end
 
 TABLE = "photos"
 ROWS, FILES = 60_000, 4  # At each site. A row has 2 kB that do not compress.
-# Every byte crosses a link and counts in the answer, which is small.
+# One site's bytes all cross one link, and each counts in the answer, which is small.
 QUERY = """SELECT album % 50 AS shelf, count(*) AS n, sum(md5_number_lower(concat(before, image)) % 1000003)::BIGINT AS digest
     FROM (SELECT album, image, lag(right(image, 9)) OVER (PARTITION BY album ORDER BY id + {salt}) AS before FROM {table}) GROUP BY shelf"""
 SENDING = re.compile(r'msg="link state" to=(\S+) rate=\d+ queued=(\d{7,})')
@@ -36,7 +36,7 @@ def prepare(client: Any, renew_patience: Any) -> None:
 def digest(client: Any) -> None:
     """The salt changes no row. It keeps the job from using an earlier one's work."""
     salt = next(client.lab.serial)
-    args = ["submit", UNFOLLOWED + QUERY.format(table=TABLE, salt=salt), "--request-id", f"g{salt}", "--name", f"g{salt}", "--placement", "hash"]
+    args = ["submit", UNFOLLOWED + QUERY.format(table=TABLE, salt=salt), "--request-id", f"g{salt}", "--name", f"g{salt}", "--placement", "single"]
     for job in client.ask(*args, what="write")["got"]:
         if (end := await_end(client, job["id"]))["exit"] != 0:
             client.lab.record("gave up", end["began"], error=f"a job on {TABLE} did not finish: {end['error']}")
