@@ -3,6 +3,7 @@ package driver_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -168,6 +169,13 @@ func TestAStateTableMovesToTheHomesOfItsKeysCopy(t *testing.T) {
 	c.loadDay("scans", 3, rows)
 	c.Do("a", "declare", "scans", "--copy-by", "parcel")
 	c.awaitCopy("scans WHERE day = '2027-01-03'", "parcel")
+	labtest.Eventually(t, func() error { // t is read as a copy of itself even before it has moved, so explain does not tell
+		jobs, err := c.At("a").Jobs(c.Context(), &api.JobsRequest{})
+		if c.Must(err); !slices.ContainsFunc(jobs, func(j *api.Job) bool { return j.Statement == "COMPACT" && j.State == api.State_FINISHED }) {
+			return fmt.Errorf("t has not moved:\n%s", c.Do("a", "jobs"))
+		}
+		return nil
+	})
 	c.awaitCopy("t", "parcel")
 	c.sendsLittle(c.query("", "SELECT parcel, t.note AS old, s.note FROM t JOIN ("+fmt.Sprintf(day, 3)+") s USING (parcel)", "t.parcel scans.parcel"))
 	merge(3)

@@ -1,0 +1,17 @@
+# Second readings, and a test that raced a move
+
+The reader is a model that wrote none of the changes that it reads.
+
+## Changed by this reader
+
+`TestAStateTableMovesToTheHomesOfItsKeysCopy` failed in 2 of 19 runs on crowded cores. In both, the parts that its join read were those from before the move, and in the 17 others those from after it.
+It waited for `braid explain` to say that the table is read as a copy, which that says before a move too. It now also waits for the move's job to finish, and so fails if there is none. Its assertions and its limit on bytes are the same.
+
+`TestALoadOfVeryManyFilesCanBeAnnounced` is unchanged. Its call had 15 s whatever it held, and now has 10 ms more for each file, as the beginning and the commit of a load do.
+
+## Second readings of the others' changes
+
+| Page | Verdict |
+|---|---|
+| [cold-15.md](cold-15.md) | Stricter, by the diff. The old test stays as it was, and the new one shows that it fails without its rule |
+| [ingest-15.md](ingest-15.md) | As strict, by the diff. Neither test sets `Offer.shared`, so they do not reach the new rule for a folder that two sites see |
