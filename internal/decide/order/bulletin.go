@@ -39,6 +39,8 @@ type Link struct {
 	// Begun is the bytes that it has carried of files that have yet to arrive. Drivers
 	// hear only of whole files, and would otherwise count all of those as still to go.
 	Begun int64
+	// AtLeast says that nothing has filled it yet, so it may give far more than its Rate.
+	AtLeast bool
 }
 
 // Differs reports whether a link has changed by enough to tell anyone: its rate
@@ -49,7 +51,7 @@ func (l Link) Differs(was Link, share float64) bool {
 	flow := l.Rate > 0 && 10*max(l.Flow-was.Flow, was.Flow-l.Flow) > l.Rate
 	delay := apart(l.RTT.Seconds()+0.01, was.RTT.Seconds()+0.01, 0.25)        // a few milliseconds are always noise
 	begun := max(l.Begun-was.Begun, was.Begun-l.Begun) > max(2*l.Rate, 1<<20) // two seconds' worth, so small files never show
-	return rate || flow || delay || begun || l.Down != was.Down
+	return rate || flow || delay || begun || l.Down != was.Down || l.AtLeast != was.AtLeast
 }
 
 // A Load is one attempt's unsent bytes.

@@ -67,7 +67,7 @@ func (k *links) changes() map[piece.Site]order.Link {
 	}
 	changes := map[piece.Site]order.Link{}
 	for to, s := range k.carrier.Stats() {
-		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow), Begun: s.Begun}
+		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow), Begun: s.Begun, AtLeast: s.AtLeast}
 		if s.Carriers > 1 && (s.AtLeast || s.Age > 2*measureEvery) { // an old share of the link does not add up with the others' present ones
 			link.Rate = 0
 		}

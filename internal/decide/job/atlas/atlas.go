@@ -105,6 +105,22 @@ func (a *Atlas) UsualRate() int64 {
 	return 1 << (bits.Len64(uint64(known[len(known)/2])) - 1)
 }
 
+// HasSpareLinks reports whether most of the measured links have never been filled. A probe stops at the rate that would carry
+// all of a site's pieces in a few seconds, so UsualRate is then only a lower bound.
+func (a *Atlas) HasSpareLinks() bool {
+	balance := 0
+	for _, s := range a.sites {
+		for _, link := range s.Links {
+			if link.Rate > 0 && link.AtLeast {
+				balance++
+			} else if link.Rate > 0 {
+				balance--
+			}
+		}
+	}
+	return balance > 0
+}
+
 // Rate is the bytes a second to plan a link's work with, as package gauge gives it.
 func (a *Atlas) Rate(now time.Duration, from, to piece.Site) (rate float64, shaky bool) {
 	return a.gauge.Rate(now, from, to)

@@ -38,6 +38,9 @@ func capacityOf(a *atlas.Atlas) (c capacity) {
 // about a third of slotRate, and the two cancel.
 func LinksBind(a *atlas.Atlas) bool {
 	c := capacityOf(a)
+	if a.HasSpareLinks() {
+		c.exchange *= unfilledRate
+	}
 	return c.exchange < c.slots*slotRate
 }
 

@@ -87,6 +87,9 @@ const (
 	// guessedRate is the bytes a second of every link, until one has been measured. Source: by hand;
 	// it is a quarter of the slowest link in the brief.
 	guessedRate = 10e6 / 8
+	// A link that nothing has filled is taken to have unfilledRate times the rate that it has shown. Source: by hand; such
+	// links had 3.3 times that in warehouse-where-the-time-goes.md.
+	unfilledRate = 3
 	// usualBatch is how long a batch needs a slot for, until some of its stage have been timed. Source: by hand.
 	usualBatch = 70 * time.Millisecond
 	// guessWeight is the bytes of evidence that a first guess at a ratio of sizes counts for. Source: by hand.
