@@ -81,7 +81,8 @@ func (c Copying) Plan(now time.Time) (out CopyPlan) {
 // whether they were the night, and the window moves on. So the window's oldest date waits for that, unless the loads have ended.
 func (c Copying) nextStart(end int64, loading rhythm, now time.Time) int64 {
 	start := end - int64(max(c.Days, 1))*day
-	slides := c.Days > 0 && slices.ContainsFunc(c.Units, func(u Unit) bool { return !u.isAfter(start) })
+	// A table that is one day old has no date behind its window yet, but its seals show that it comes day by day.
+	slides := c.Days > 0 && slices.ContainsFunc(c.Units, func(u Unit) bool { return !u.isAfter(start) || u.Sealed && c.Days == 1 })
 	if slides && c.Units[len(c.Units)-1].Since <= c.Pinned && loading.gap > 0 && now.Sub(loading.last) < max(2*loading.gap, leastPause) {
 		return start + day
 	}

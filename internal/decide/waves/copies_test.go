@@ -198,6 +198,22 @@ func TestRowsAreNotCopiedOnceTheLastJobToReadThemHasRun(t *testing.T) {
 	}
 }
 
+func TestATablesFirstDayIsNotCopiedAfterItsNight(t *testing.T) {
+	w := newCopyWorld()
+	for h := range 24 {
+		for _, site := range copySites {
+			w.load(site, hours(h, h+1), 1<<20)
+			w.Units[len(w.Units)-1].Sealed = true
+		}
+		w.now = w.now.Add(time.Hour)
+	}
+	w.Days, w.Pinned, w.Began = 1, int64(w.loads), w.now
+	w.pass(30 * time.Minute)
+	if w.loadHours(24, 25); w.sent != 3<<20 {
+		t.Errorf("with the second day's first hour, it has sent %d bytes", w.sent)
+	}
+}
+
 func TestACopyHoldsWhatJobsRead(t *testing.T) {
 	const daily = 72 << 20
 	w := newCopyWorld()
