@@ -126,7 +126,7 @@ func (l *link) enqueue(r *run) {
 			earlier.Rank, queued = r.Rank, queued+float64(earlier.Product.File.Size)
 		}
 	}
-	r.urgent = r.Product.Label.Kind == lead.Verdict || queued <= max(leastBrief, l.rate*briefUse.Seconds())
+	r.urgent, r.brief = r.Product.Label.Kind == lead.Verdict || queued <= urgentBytes, queued <= l.rate*briefUse.Seconds()
 	l.queue = append(l.queue, r)
 	l.serve()
 }
@@ -168,15 +168,15 @@ func (l *link) serve() {
 
 // compare is negative if a's parcel goes before b's.
 func (l *link) compare(a, b *run) int {
+	ofOneUser := cmp.Or(cmp.Compare(b.urgency(), a.urgency()), a.Rank.OnLink(a.brief).Compare(b.Rank.OnLink(b.brief)), cmp.Compare(a.Seq, b.Seq))
 	if a.Rank.Priority == b.Rank.Priority && a.Rank.User == b.Rank.User { // spares a long queue two look-ups for each parcel
-		return cmp.Or(cmp.Compare(b.urgency(), a.urgency()), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
+		return ofOneUser
 	}
-	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(l.users.Position(a.Rank.User), l.users.Position(b.Rank.User)),
-		cmp.Compare(b.urgency(), a.urgency()), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
+	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(l.users.Position(a.Rank.User), l.users.Position(b.Rank.User)), ofOneUser)
 }
 
-// As in package wan, a verdict goes before its user's other parcels, and so do those of a job with this little of the link queued.
-const briefUse, leastBrief = 250 * time.Millisecond, 4 << 10
+// As in package wan, a verdict goes before its user's other parcels, and so do those of a job with at most urgentBytes queued.
+const briefUse, urgentBytes = 250 * time.Millisecond, 4 << 10
 
 func (r *run) urgency() int {
 	if r.urgent {

@@ -21,6 +21,7 @@ type run struct {
 	over    bool
 	queued  bool                // for a slot
 	urgent  bool                // on its link
+	brief   bool                // likewise
 	fetched map[piece.Hash]bool // inputs that the node has for this task alone
 	// overhead is the processor seconds that fetching and checking them takes.
 	overhead float64

@@ -40,6 +40,16 @@ func (r Rank) Rivals(other Rank) bool {
 	return r.Work >= LongWork && (!r.IsBackground() || other.IsBackground())
 }
 
+// OnLink is the rank of a job's file on a link. A job that has only a brief use for the link passes those that have less work left
+// in all. It does not pass the head of a longer chain, since dozens of jobs can each stay brief for a whole night.
+func (r Rank) OnLink(brief bool) Rank {
+	const pastAnyWork = 64
+	if brief {
+		r.HeadStart += pastAnyWork
+	}
+	return r
+}
+
 // WorkOf measures a job's work, given the seconds that it would keep the whole cluster busy. So the
 // same bytes are much work for slow links and few slots, and little for fast and many. The scale is
 // logarithmic, so that a rank seldom changes: each step doubles the time, and one second is 27.

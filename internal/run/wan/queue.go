@@ -20,9 +20,11 @@ const (
 	// is longer than starvingAfter.
 	fairTurn      = 16
 	starvingAfter = 5 * time.Second
-	// A job that has at most briefUse of the link queued goes before its user's others, whatever its rank. It costs them
-	// little, and a job that reduces at its homes would otherwise wait seconds for a few kilobytes. Any link takes leastBrief bytes so.
-	briefUse, leastBrief = 250 * time.Millisecond, 4 << 10
+	// A job that has at most urgentBytes queued goes before its user's others, whatever its rank. It costs them little, and a job
+	// that reduces at its homes would otherwise wait seconds for its empty pieces.
+	urgentBytes = 4 << 10
+	// One that has at most briefUse of the link queued is brief, as piece.Rank.OnLink takes it.
+	briefUse = 250 * time.Millisecond
 	// A file that was begun before is asked about, if that may save this many bytes.
 	worthAsking = 32 << 10
 	maxBegun    = 1 << 14
@@ -51,6 +53,7 @@ type transfer struct {
 	phase    phase
 	offset   int64
 	refusals int
+	brief    bool // its job had little else queued when it came
 }
 
 func newTransfer(p Parcel, file io.ReaderAt) *transfer {
@@ -80,7 +83,7 @@ func (q *queue) add(now stamp, t *transfer, rate float64) {
 	q.lastID++
 	t.id, t.since = q.lastID, now
 	queued := q.rerank(t.Owner, t.Rank)
-	t.Urgent = t.Urgent || float64(queued+t.Size) <= max(leastBrief, rate*briefUse.Seconds())
+	t.Urgent, t.brief = t.Urgent || queued+t.Size <= urgentBytes, float64(queued+t.Size) <= rate*briefUse.Seconds()
 	q.all[t.id] = t
 	q.size, q.unsent = q.size+t.Size, q.unsent+t.Size
 	q.begin(t)
@@ -106,7 +109,7 @@ func (q *queue) rerank(owner piece.Owner, latest piece.Rank) (unsent int64) {
 
 func compareTransfers(a, b *transfer) int {
 	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(a.Rank.User, b.Rank.User),
-		compareUrgency(a, b), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
+		compareUrgency(a, b), a.Rank.OnLink(a.brief).Compare(b.Rank.OnLink(b.brief)), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
 }
 
 func compareUrgency(a, b *transfer) int {

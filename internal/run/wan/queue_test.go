@@ -74,6 +74,22 @@ func TestAJobWithLittleToSendGoesBeforeItsUsersOthers(t *testing.T) {
 	}
 }
 
+func TestOnlyAJobWithAlmostNothingToSendPassesTheHeadOfAChain(t *testing.T) {
+	const rate = 100_000
+	q := newQueue()
+	add := func(owner piece.Owner, chain, size int) *transfer {
+		file := piece.File{Hash: sha256.Sum256([]byte(owner)), Size: int64(size)}
+		rank := piece.Rank{Work: piece.LongWork, Chain: chain}
+		parcel := newTransfer(Parcel{Hold: store.Hold{Owner: owner, File: file}, Rank: rank}, bytes.NewReader(make([]byte, size)))
+		q.add(0, parcel, rate)
+		return parcel
+	}
+	head, brief, tiny := add("head", 3, 10*rate), add("brief", 0, rate/10), add("tiny", 0, 5)
+	if q.next(0, rate); head.offset == 0 || brief.offset != 0 || tiny.offset != 5 {
+		t.Errorf("the head got %d bytes, the brief job %d, and the tiny one %d", head.offset, brief.offset, tiny.offset)
+	}
+}
+
 func TestUsersOfOnePriorityShareALinkEqually(t *testing.T) {
 	q, sent := newQueue(), map[string][]*transfer{}
 	add := func(rank piece.Rank, parcels, size int) {
