@@ -70,11 +70,13 @@ def prepare(client: Any) -> None:
 
 
 def ambush(lab: Any, nemesis: Any, seconds: float) -> None:
-    """Strikes the lead that begins a compaction, or another node, within moments of that."""
-    until = lab.now() + seconds
-    for node, text in new_lines(lab, lambda: lab.now() < until):
+    """Strikes the lead that begins a compaction, or another node, within moments of that. It waits twice as long if only moves begin."""
+    began = lab.now()
+    struck: set[str] = set()
+    for node, text in new_lines(lab, lambda: lab.now() < began + seconds * (1 if "compaction" in struck else 2)):
         if found := BEGUN.search(text):
-            strike(nemesis, nemesis.draw.choice([node, *lab.world.nodes()]), "move" if found[1] == "true" else "compaction")
+            struck.add(kind := "move" if found[1] == "true" else "compaction")
+            strike(nemesis, nemesis.draw.choice([node, *lab.world.nodes()]), kind)
 
 
 def audit(client: Any) -> None:

@@ -128,6 +128,8 @@ class History:
         for entry in (entry for entry in entries if entry["what"] not in ("night", "write")):
             for reply in entry.get("got", []):
                 job = reply.get("job", reply)
+                if entry["what"] == "chain" and entry["exit"] == 5 and job.get("id") == "":
+                    continue  # No node answered its submission, so its outcome is unknown. See night_failed.
                 if "attempt" in job and not job.get("sql", "").startswith(UNFOLLOWED) and job.get("statement") != COMPACT:
                     self.sight(job | progress(reply), entry)
                 if "parts" in reply:

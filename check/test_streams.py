@@ -170,6 +170,18 @@ class Streams(Record):
         self.night(2, "0,2,t2,2", "0,1,t1,1", "1,1,t1,1", "2,1,t2,2")
         self.expect(FOLLOWS)
 
+    def unsubmitted_step(self, exit):
+        step = {"id": "", "attempt": "", "request_id": "", "name": STATE, "table": "", "state": "failed", "reason": "no node could answer"}
+        self.add("chain", night=1, exit=exit, got=[step | {"bytes": 0, "partial": [], "warnings": []}])
+
+    def test_step_whose_submission_had_no_answer(self):
+        self.unsubmitted_step(5)
+        self.expect()
+
+    def test_step_that_was_refused(self):
+        self.unsubmitted_step(3)
+        self.expect("failures_have_cause")
+
     def test_step_finished_on_a_cancelled_input(self):
         self.add("chain", night=1, exit=4, got=[{"table": "ping_stage", "state": "cancelled"}, {"table": "ping_sums", "state": "finished"}])
         self.expect(OUTRUNS)

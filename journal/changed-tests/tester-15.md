@@ -9,9 +9,13 @@ It waited for `braid explain` to say that the table is read as a copy, which tha
 
 `TestALoadOfVeryManyFilesCanBeAnnounced` is unchanged. Its call had 15 s whatever it held, and now has 10 ms more for each file, as the beginning and the commit of a load do.
 
+The recorded check's judge failed seed 84004 for two jobs without an id. A folder lists so each statement whose submission had no answer, and exits with 5. The judge knew that of the other folders, but not of the shippers' chain.
+It now passes over those entries only if the chain exited with 5. A doctored history with a refusal still fails, and the chain must still end.
+
 ## Second readings of the others' changes
 
 | Page | Verdict |
 |---|---|
 | [cold-15.md](cold-15.md) | Stricter, by the diff. The old test stays as it was, and the new one shows that it fails without its rule |
 | [ingest-15.md](ingest-15.md) | As strict, by the diff. Neither test sets `Offer.shared`, so they do not reach the new rule for a folder that two sites see |
+| [answers-15.md](answers-15.md) | The Go tests and the two reproductions are as the page says, by the diff. The adapter's tests were not read. `secondDayOfASnapshot` follows a narrower promise, since a new table's second snapshot now needs a flag. M2942's 60 s only bound a wait for a deletion |
