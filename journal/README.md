@@ -214,7 +214,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange, and the reference night, one seed of it at full size
 - [The reference night](reference-night.md): 60 TB simulated for three seeds; what made it slow to play; a third night from recorded tasks, and what that leaves out
 - [Homes](slices-homes.md): the same two sites for each range of keys, as a constraint on the matching; stand-ins; keys that begin with a time
-- [Homes in proportion to cores](homes-by-cores.md): charging both homes, and adding the links' time to the cores'
+- [Homes in proportion to cores](homes-by-cores.md): charging both homes, adding the links' time to the cores', and keeping homes off slow links
 - [Recipes](slices-recipes.md): what two jobs must have in common to share a slice; the sign of a NaN; what share of the bytes recurs
 - [The twin](slices-twin.md): an output's second copy as a difference from the slices at its site
 - [Slices in the ledger](slices-ledger.md): a hidden job that is in no listing and holds no rows, deletion that leaves nothing, and when the keeper drops or evicts

@@ -271,8 +271,66 @@ All 428 outputs of each commit were right. There were no logs, and 9978eb9e was 
 
 The `MERGE` and its mart again sent under half a megabyte each. The chain behind `stg_payments` now ends every night.
 
-**Open: the third seed put 63 MB on its slowest link,** which is 8.9 times cold's, and its staging jobs were slow on a quiet host. My guess is that some ranges had their two homes at the ends of that link.
-The choice of homes changed late (2b55dc21), so run this seed with and without that commit first.
+**The third seed put 63 MB on its slowest link,** which is 8.9 times cold's, and its staging jobs were slow on a quiet host. My guess is that some ranges had their two homes at the ends of that link.
+The choice of homes changed late (2b55dc21), and [that entry](homes-by-cores.md#homes-across-the-slowest-link) has what came of this.
 
 The cold runs had `--hour-s 12` to save time. Their loads fell behind, so their last seals took 19.5, 7.6 and 4.8 s where about 4 is usual, and their loads and midday queries cannot be compared.
 With 4 s the ratios would be about 2.4, 4.1 and 2.1.
+
+## What three traced nights showed
+
+These are full-form runs with debug logs on 32 cores: seed 353527 before and after [the mended homes](homes-by-cores.md#homes-across-the-slowest-link), which took 33.9 and 36.6 s, and seed 190376 after, which took 27.8 s. All 435 outputs were right.
+The chain that ended the last of them spent its time so:
+
+| Until, s | |
+|---|---|
+| 3.9 | The last seal, and the submission |
+| 7.4 | `stg_scans` is pinned. It reads an attached table, so seven sites list their files and write to the ledger. Jobs over loaded tables were planned by 5.2 s, and those over Iceberg by 9.4 |
+| 8.2 | Its maps |
+| 20.5 | Its 5.5 MB cross links that other jobs have filled meanwhile. One second copy of 283 kB took 7.4 s on a link of 3.3 Mbps |
+| 27.8 | Three more steps, which send under 1 MB together |
+
+A target of 6 needs about 19 s. **The first and the last rows alone take 11 s, and the listing 3 more.** Those are round trips, which do not shrink with the data, so this small night is a poor measure of a large one.
+
+- **A killed voter.** On seed 353527 Chicago's nodes used another site's voter, and in the small form their ledger calls then took 1 to 2.5 s. Its listings held the staging jobs for 6 to 11 s.
+  The new voter also needs a snapshot, which was 2 MB in the small form, or 27 s of that seed's slowest link. Nothing was changed for this.
+- **The second key** was not built, since it needs a job to write two divisions or to read through its input's definition. `mart_wrong_amounts` sent 17 and 10 MB, and ended 3 s before the chain. With `stg_payments` divided the other way, `fct_card_days` and its mart sent 10.5 MB.
+- **`gateways` and `customers_week`** get no slices here, since they have run only once before. They ended 6 to 21 s before the chain.
+- **A failed unpack,** seen only in the simulator. When a node dies under it, the part goes again to the same site, whole and unpacked, which held `stg_scans` for 8.6 s. It should be packed anew for the nearest site.
+
+### The changes, each by itself
+
+| Change | Gain | Method |
+|---|---|---|
+| Homes keep off slow links | The slowest link: 46.5 to 17.7 MB. No time | Above |
+| A link that nothing has filled counts as three times what it has shown | Fast links: 141 to 109 MB in 24 hours | Seed 5101, `--form small --scale 0.3 --speed 100 --earlier 2`, default settings, on five cores. That run counted such links as endless |
+| A table's first day is not copied after its night | It spares one slice for each such table, of 18 and 51 MB here, which went to two homes | The sizes of those slices. It was not run by itself |
+| A brief job does not pass the head of a chain on a link | **None shown** | Below |
+
+**Fast links.** My guess had been that the slots were overcounted. But a probe stops once it has shown that a link would carry a site's pieces in four seconds, and that lower bound was taken for the rate.
+36 of the 42 links had never been filled, and their middle one had shown 34 Mbps of its 112. Counting them as endless would also stop the slices of a small cluster on links of 40 Mbps, which do bind. So they count three times.
+
+**Brief jobs.** A job with at most a quarter of a second queued on a link went before all its user's others. That was meant for empty pieces, but most of a warm night's jobs stay so brief, which may explain the 283 kB above.
+Now only 4 kB pass a longer chain. The simulator played the pilot's recording, shrunk to this benchmark's size, on 14 of its networks: the mean night was 25.5 s before and 25.0 after, which is noise.
+With the chains begun 4 s late, eight networks gave 24.6 and 24.8 s. Its staging jobs mostly take 5 s where real ones take 12, so it lacks the cause. The small form is bound by its cores, and its logs showed no such passing.
+I kept the change because the router already plans as if a job passed those of a worse rank.
+
+### The bytes of 24 hours
+
+On seed 190376 the copies sent 1,050 of the 1,308 MB. `payments` alone sent 477, for 233 MB of rows, where a day has 39. **That is the first copy of the week that `cards_week` reads,** which is sent once, and with `--earlier 1` is counted.
+Without its five earlier days the 24 hours would have about 910 MB, or 1.6 times cold's. That is computed, and no run has shown it: the target stays missed as measured.
+Detours around slow links add about 130 to 250 MB. They are what keeps the slowest link within its own target.
+
+### Memory over many nights
+
+Seed 7344, `--form small --scale 0.1 --lesser 2 --new 0 --earlier 16 --mode copies`, with heap profiles of the 18 nodes after a collection. Its days last 4 s, so almost nothing is copied before the last.
+
+| After night | 3 | 7 | 11 | 15 |
+|---|---|---|---|---|
+| Resident, MB | 2,510 | 3,078 | 3,441 | 3,644 |
+| Live heap, MB | 1,477 | 1,629 | 1,783 | 1,844 |
+| Goroutines | 7,110 | 7,329 | 7,443 | 7,520 |
+
+From night 7 to 15 the heap grew by 215 MB, or 1.5 MB a node and night. 70 MB are the workers' cache of small map outputs, which has a limit. 63 MB are the nodes' mirrors of the tables' loads, with their indexes.
+Those last as long as the loads do, and this run is over in 15 minutes, long before any retention ends. The goroutines mostly read idle connections. Resident memory is twice the heap, as Go's collector has it.
+I found no leak, but **the curve has not been seen to level off,** and night 30 was not reached. Half of the heap is zstd's encoders and decoders.
