@@ -27,7 +27,7 @@ Each fix had added a sentence, and most of those sentences stated a heuristic's 
 | `lab` and `scenario` | [bench/lab.md](../bench/lab.md) and [bench/scenario.md](../bench/scenario.md), unchanged |
 | `scale`, the costs of writes, the forecast's error, the history of formats, rare waits | [Runs at scale](runs-at-scale.md), [segments](segments.md), [the forecast](night-forecast.md), [formats](formats.md) and [rough edges](rough-edges.md) |
 
-So not all of the cut is a deletion: about 9,000 words moved to other pages of the repository, and about 12,000 to comments.
+So not all of the cut is a deletion: about 10,000 words moved to other pages of the repository, and about 9,000 to comments.
 
 Some rare cases are now only in the code and its messages, such as the order of a node's reasons to stand aside. The old pages are in the history, and reproductions in `check/bugs` still quote their sentences.
 

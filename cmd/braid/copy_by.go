@@ -27,7 +27,7 @@ func addCopyFlags(cmd *cobra.Command) *copyFlags {
 --copy-by sends the table's rows, as they arrive, to two sites for each range of a
 column. Jobs that group or join by that column then send little. Each column named
 gets a whole copy of its own, and a new list replaces the old one. It outlasts --end
-and a drop of the table. docs/copies.md says what a copy costs.`
+and a drop of the table. docs/slices.md says what a copy costs.`
 	cmd.Example += "\n  braid declare scans --copy-by shipment"
 	cmd.Flags().StringSliceVar(&f.keys, "copy-by", nil, "the columns by each of which the table's rows are copied to other sites ahead of jobs")
 	cmd.Flags().BoolVar(&f.end, "end-copy-by", false, "drop the copies that were declared")

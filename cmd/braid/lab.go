@@ -27,7 +27,7 @@ func labVerb() *cobra.Command {
 		Short: "Run a whole cluster on this machine, over emulated wide-area links",
 		Long: `Run a whole cluster on this machine: a process for each node, a network
 namespace for each site, and real rates and delays between them. A scenario
-folder says what to run; see docs/scenario.md. Shaping the links takes root.`,
+folder says what to run; see bench/scenario.md. Shaping the links takes root.`,
 	}
 	return withSubverbs(cmd, labRunVerb(), labGuestVerb(), labUpVerb(), labEventVerb(), labExecVerb(), labDownVerb(), labChaosVerb(), labPredictVerb(),
 		labNinetiethVerb(), labSpreadVerb(), labPlayVerb(), labGetVerb())

@@ -16,7 +16,7 @@ func labGuestVerb() *cobra.Command {
 		Short: "Let another engine play a scenario's night, over the same links",
 		Long: `Build the scenario's network, with no braid in it, and run a shell command that
 brings its own engine. The links change as the scenario says; no node fails.
-docs/lab.md says what the command reads and prints, and bench/spark has one.`,
+bench/lab.md says what the command reads and prints, and bench/spark has one.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := scenario.Read(args[0])

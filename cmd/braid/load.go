@@ -37,7 +37,7 @@ If no third node is up with free space, a load makes two copies, and the site
 adds the third later.
 
 --follow keeps running, and loads each new file of the folders and each new line of
-their text files once, through restarts and log rotation. See docs/following.md.
+their text files once, through restarts and log rotation. See docs/loading.md.
 
 If a load is interrupted, run the same command again, on the same machine: it
 converts only what was not stored yet. Files in a folder that the site's nodes

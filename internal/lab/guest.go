@@ -45,7 +45,7 @@ type guestJob struct {
 }
 
 // RunGuest lends the scenario's network to another engine, so that the two can be
-// compared. The guest is a shell command; docs/lab.md says what it reads and prints.
+// compared. The guest is a shell command; bench/lab.md says what it reads and prints.
 // Only the events of links are played: the guest's nodes are its own affair.
 func RunGuest(ctx context.Context, s *scenario.Scenario, guest string, o Options) (_ *Report, err error) {
 	if o.Out, err = filepath.Abs(o.Out); err != nil {

@@ -1,5 +1,5 @@
 // Package lab plays a scenario on a cluster of real nodes, through the ordinary
-// client, and reports what the client saw. docs/lab.md is its manual.
+// client, and reports what the client saw. bench/lab.md is its manual.
 //
 // Run plays a whole night. Serve keeps a loaded cluster up for a person to try
 // things on. Package scenario reads the folder, network shapes the links and

@@ -1,13 +1,3 @@
-// Package textfile reads a user's CSV and JSON files, and guesses nothing.
-//
-// It makes two promises. Every line of a file that it accepts is the header, a row or a part of one, but for blank
-// lines, a sep= line, comments and empty rows at its end. And every value that it passes on can be cast to its column's type without being rounded or cut.
-// All else is an Error with the file's name and the line's number or, if the user allows that, a Rejected.
-//
-// Infer finds the Shape of a file's values, from which the columns' types are chosen. Then Open gives the rows as text for
-// DuckDB to cast, and checks each value against the type that was chosen, which may be the table's and not the file's. So
-// the promises rest on Open alone. DuckDB never sees the file, and so no two parsers can disagree about it. See
-// journal/strict-reading.md.
 package textfile
 
 import (

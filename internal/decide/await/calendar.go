@@ -1,12 +1,3 @@
-// Package await decides which sites a job must wait for, on a table that is
-// partitioned by date or time.
-//
-// A site that has fed a table owes every period of it from its first on, and every hour and label that it has a
-// habit of, until it shows rows or a seal, or a declaration excuses it.
-// A date that it delivers piece by piece stays open until it shows rows beyond it, or says that it is whole.
-// A job needs all of that which it cannot be shown not to read. The
-// caller builds the table's Dates, has the planner try the job's filters on
-// their Candidates, and gives the outcome to Judge. The package is pure.
 package await
 
 import (

@@ -1,5 +1,5 @@
 // Package scenario reads a scenario folder: one night, written down as its
-// sites, links, data, jobs and events. docs/scenario.md fixes the form.
+// sites, links, data, jobs and events. bench/scenario.md fixes the form.
 //
 // A Scenario that Read returns has been checked, so its users need not.
 package scenario

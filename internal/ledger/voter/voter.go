@@ -1,18 +1,3 @@
-// Package voter runs the ledger's etcd members, and finds them for other nodes.
-//
-// Start runs on every node. Each site keeps one member, so that its reads are
-// local, and up to seven of them vote. Fewer than five sites keep five in all.
-// A member runs in a child process, and all its traffic passes through the mesh.
-//
-// Etcd lets a member vote that has forgotten what it acknowledged, and then
-// loses writes. So each membership is a seat, which is held only as long as its
-// log is whole. A node with an empty disk holds no seat. One with an old disk is
-// found out before etcd starts, by its mark: a count that each member keeps
-// raising, and that the others remember. The steward, which runs at the ledger's
-// leader, then gives the site a new seat, which does not vote until it has caught
-// up. It does the same for a dead member, and for a new site.
-//
-// StartSiteLog runs the same machinery a second time, for the site's own log.
 package voter
 
 import (

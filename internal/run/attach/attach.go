@@ -1,13 +1,3 @@
-// Package attach keeps the ledger's list of an attached table's files in step
-// with the store or folder that has them.
-//
-// Nothing happens until a user, a job or the slicer asks. Then the site's lead lists the location,
-// has the site's nodes read each file that is new, and records the difference in
-// one write. A Parquet file becomes a split as it is, and stays where it lies.
-// A text file is converted to splits that the site holds as it would a load's.
-// Either way a version of a file is read for this once.
-//
-// Only a question and a one-line answer cross a link, besides the ledger's write.
 package attach
 
 import (

@@ -1,14 +1,3 @@
-// Package load adds a user's files to a table, from the user's own process.
-//
-// It names each file, asks the site which ones are new, converts those to
-// Parquet splits, has the site store them, and commits them in one write. Until
-// that write nothing is visible, and a load that is repeated adds only the files
-// that are new. Files whose splits the site has lost are loaded first, in a write
-// of their own that changes no row. Rows never leave the site.
-//
-// Where the files lie in a folder that the site's nodes share, the nodes do the
-// reading and converting (crew.go, reader.go). A load that was interrupted is
-// resumed by the same command (receipts.go).
 package load
 
 import (

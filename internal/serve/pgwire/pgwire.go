@@ -1,16 +1,3 @@
-// Package pgwire serves Postgres's protocol, so that psql, drivers and BI tools can run queries.
-//
-// It is only a client of the public API. A connection must use TLS, and its password is
-// a user's token, which goes with every call; so roles, limits and revocation are the API's.
-//
-// A statement takes one of three ways. One that belongs to the session, such as SET or FETCH,
-// is carried out here (command.go). A query that reads no table, or only the catalog, is
-// answered on this node by package catalog. One that only selects, filters or limits a finished output
-// is read where that lies. Any other query is a job, in DuckDB's dialect,
-// whose output is dropped once it has been sent (query.go, rows.go). CREATE, DROP and
-// ALTER are jobs too (define.go). Package value converts parameters and results. BEGIN bounds
-// the life of cursors and settings as it does in Postgres, but each query pins its own input. A transaction
-// may change one table: that waits on this node, and is one statement at COMMIT (change.go, upload.go).
 package pgwire
 
 import (

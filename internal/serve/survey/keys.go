@@ -86,7 +86,7 @@ func copiesWorthMaking(table tabledb.Table, keys keep.Keys) (found []Finding) {
 	for _, choice := range keys.Choose(table, nil) {
 		text := fmt.Sprintf("a copy of %s by %s would spare jobs about %s of shuffles for each day's loads; it would send up to %s of raw rows as those arrive, and take %s of disk",
 			table.Name, choice.Column, sizeText(int64(choice.Share*float64(daily))), sizeText(2*daily), sizeText(4*daily))
-		found = append(found, Finding{keysCheck, OK, text, "if the rows may leave their sites, run `braid policy --copies auto`; see docs/copies.md"})
+		found = append(found, Finding{keysCheck, OK, text, "if the rows may leave their sites, run `braid policy --copies auto`; see docs/slices.md"})
 	}
 	return found
 }

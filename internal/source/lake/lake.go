@@ -1,12 +1,3 @@
-// Package lake reads the log of an Iceberg or Delta table, and tells which files its present snapshot has.
-//
-// It opens no data file. For each it gives what a map needs to read it (piece.TableFile), a name for its
-// partition, and the statistics that the log has. Jobs skip files by those, so a bound is passed on only where it
-// is sure to hold, and is widened where writers round it. What this package does not implement, it refuses by name
-// with an origin.ErrRefused. Any other error may pass, as when a writer removes a file of the log while it is read.
-//
-// A log is decoded in a child process. Files are reached only by the node, through origin.Places, so a log can name none
-// that the node does not allow. journal/table-formats.md has the choices.
 package lake
 
 import (
