@@ -38,6 +38,8 @@ Some rare cases are now only in the code and its messages, such as the order of 
 - The page on streams was followed on three sites, with pyiceberg as the writer and dbt 1.11. The tables were attached by their folders, and the result went to a mock REST catalog.
   With one site 12 hours behind, dbt waited and said why, and `--through` released it. The page's model gave 144 rows for each of five days, as written, and a `ts > max(ts)` model lost none over two runs.
   Kafka Connect and Flink were not run.
+- The default rules on the page about waiting were tried on two real sites, with 21 queries whose outcomes were written down first. All waited or ran as predicted.
+  Their author also knew the old page, and one rule that was needed, that a bound far ahead counts as none, was then added to the new one.
 
 No new user has tried the new page on waiting, so that it is easier to predict from is our own judgement.
 
