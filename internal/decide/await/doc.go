@@ -69,7 +69,7 @@
 //
 // A site whose rows were dropped must deliver those dates again. An unreachable site holds a job that needs its newest date,
 // unless it has sealed that. When a late site's data arrives, the job starts once that site has loaded nothing for 5 s, and
-// after a minute at most.
+// after a minute at most. A site that has been loading steadily for the last minute is given no such time.
 //
 // # Dates that come piece by piece
 //

@@ -35,8 +35,8 @@
 //     wrong site → `--replace` at that site
 //   - Shares most rows with a file of its name that has left another partition's folder → It was moved to another day and
 //     edited → `--replace` there, or drop the earlier load
-//   - Has nearly all of 30 or more rows of a file in one other partition, under another name that has no digit, weekday, month
-//     or partition's value → A corrected copy under the wrong day → The same
+//   - Has nearly all of 30 or more rows of a file in one other partition, whatever its name →
+//     A corrected copy under the wrong day → The same
 //   - Is given to `--replace`, but shares rows only with another partition → A correction under the wrong day → The same
 //
 // Two files resemble each other if they have the same name, or share about half of their rows. So do Parquet files with equal
@@ -58,7 +58,7 @@
 //   - Equal files within one load all count, and the load says so. Only `a.csv` beside an equal `a.csv.gz` is refused.
 //   - A file that symbolic links put in two partitions is refused.
 //   - An empty file is never refused, and can be loaded again once it has rows.
-//   - Daily snapshots need no flag, because rows that recur in two other partitions mark the table as one of snapshots. A
+//   - Daily snapshots need `--append` on their second day, which marks the table as one of snapshots at every site. A
 //     script that always passes `--replace` works too.
 //   - `--skip-loaded` is not remembered, so keep it in the script for a moved folder. It passes over one file for each loaded
 //     one. So a copy beside its original is refused, and so is a new day's small file that equals an earlier day's. Add
@@ -136,8 +136,8 @@
 //   - Its partition already has its bytes, or has about half of its rows at that site. A file that has changed since the last
 //     listing counts as it is now.
 //   - It arrives together with an equal file of many rows, or beside its own `.gz` copy.
-//   - It equals a file of many rows in another partition. This check begins once three partitions or two days have rows, and
-//     exempts files whose rows recur every day.
+//   - It has nearly all of the 30 or more rows of a file in one other partition. An attachment from before format 15 refuses
+//     only equal bytes there, and only once three partitions or two days have rows.
 //
 // `braid load` likewise refuses a copy of an attached file.
 //
