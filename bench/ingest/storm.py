@@ -5,6 +5,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -53,17 +54,19 @@ def cpu_s(pid: int) -> float:
 
 def events(lab: Lab) -> collections.Counter[str]:
     counts: collections.Counter[str] = collections.Counter()
-    for log in lab.root.glob("disk/*/logs/a/*.log"):
+    for log in lab.root.glob("disk/*/logs/*/*.log"):
         for line in log.read_text().splitlines():
             with contextlib.suppress(ValueError):
                 entry = json.loads(line)
                 counts[entry["msg"]] += entry["count"] if entry["msg"] == "handshakes have failed" else 1
+                for service, count in re.findall(r"(\w[^,]*): (\d+)", entry.get("for", "") if "hosts" in entry else ""):
+                    counts[f"of those, for {service}"] += int(count)
     return counts
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"nodes": 100, "shippers": 400, "seconds": 40, "rivals": 10}.items():
+    for name, default in {"nodes": 100, "shippers": 800, "seconds": 40, "rivals": 40}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     o = parser.parse_args()
     os.environ["BRAID_LOG"] = "debug,json"
@@ -79,7 +82,7 @@ def main() -> None:
         say("loads", done=shipped.files, s=now() - began, **shipped.figures())
         say("the site", connections=accepted(lead) - connections, lead_cpu_s=cpu_s(lead) - cpu, lead=name)
         say("errors", dict(shipped.errors))
-        say("logged", dict((events(lab) - before).most_common(12)))
+        say("logged", dict((events(lab) - before).most_common(20)))
         say("all rows are right", s=ingest.check())
 
 
