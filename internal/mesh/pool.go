@@ -29,7 +29,7 @@ func newClient(d *dialer) *http.Client {
 		DisableCompression: true,
 		IdleConnTimeout:    idleLimit,
 		// Each holds about 50 kB at both ends. With fewer than a site has nodes, fetching from each in turn would dial every time.
-		MaxIdleConns:        512,
+		MaxIdleConns:        withinOpenFiles(1024) / 2, // other nodes keep about as many to this one
 		MaxIdleConnsPerHost: 16,
 	}}}
 }
