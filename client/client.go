@@ -24,17 +24,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"braid/api"
-	"braid/internal/base/pki"
 )
 
-// A node's kernel goes on accepting bytes while the node is paused, so only
-// silence shows a stall. Nodes are near, so these limits can be short.
-const (
-	connectLimit = 2 * time.Second
-	pingAfter    = time.Second
-	pingLimit    = 2 * time.Second
-	longestPause = time.Second // between rounds of a profile's addresses
-)
+// longestPause is between rounds of a profile's addresses.
+const longestPause = time.Second
 
 // Options are what a profile does not say. The zero value is fine.
 type Options struct {
@@ -73,7 +66,7 @@ func New(p Profile, o Options) (*Client, error) {
 		return nil, errors.New("profile: addresses is empty; list some nodes as host:port")
 	}
 	c := &Client{site: p.Site, patience: o.Patience, lateSites: o.LateSites, lacks: o.BackupLacks, transport: newTransport(authority, o)}
-	c.addresses, c.signed = p.Addresses, bearer{p.Token, c.transport}
+	c.addresses, c.signed = p.Addresses, bearer{p.Token, impatient{c.transport}}
 	signed := api.WithVersion(&http.Client{Transport: c.signed})
 	for _, address := range p.Addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
@@ -90,27 +83,6 @@ func (c *Client) Site() string { return c.site }
 
 // Close frees the client's connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
-
-func newTransport(authority *x509.CertPool, o Options) *http.Transport {
-	dial := o.Dial
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	protocols := new(http.Protocols)
-	protocols.SetHTTP2(true)
-	return &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectLimit)
-			defer cancel()
-			return dial(ctx, network, address)
-		},
-		TLSClientConfig:     &tls.Config{RootCAs: authority, ServerName: pki.ServerName, MinVersion: tls.VersionTLS13},
-		TLSHandshakeTimeout: connectLimit,
-		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingLimit},
-		IdleConnTimeout:     time.Minute,
-	}
-}
 
 // callHeaders are api.CallHeader and api.SinceHeader.
 type callHeaders struct{ id, since string }
