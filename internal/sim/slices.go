@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"braid/internal/base/piece"
 	"braid/internal/decide/job"
 	"braid/internal/decide/lead"
@@ -20,14 +22,15 @@ type slice struct {
 
 func (s *slice) isRunning() bool { return s.job != nil && !s.job.State.Ended() }
 
-// hold puts each part on two nodes of its sites, as the slice's job would have.
+// hold puts each part on two nodes of its sites, as the slice's job would have. One of them follows from its range.
 func (s *slice) hold(w *world) {
 	for _, part := range s.Parts {
 		for _, name := range part.Sites {
 			nodes := w.byName[name].nodes
-			first := w.rng.IntN(len(nodes))
-			for i := range min(2, len(nodes)) {
-				nodes[(first+i)%len(nodes)].hold(s.Attempt, part.File, true)
+			ranged := int(xxh3.Hash(part.Range.From) % uint64(len(nodes)))
+			nodes[ranged].hold(s.Attempt, part.File, true)
+			if len(nodes) > 1 {
+				nodes[(ranged+1+w.rng.IntN(len(nodes)-1))%len(nodes)].hold(s.Attempt, part.File, true)
 			}
 		}
 	}
