@@ -30,6 +30,8 @@ var shapes = []shape{
 		"k, depot, sum(d) AS d, max(t) AS t", "k, depot, sum(d), max(t)", "k,depot"},
 	{"payments", `h(floor(400000 * pow(pick(i, 1, 1e9) / 1e9, 2)), 2) AS k, clock(i) AS t, 'hamburg' AS region,
 		((500 + zipf(i, 3, 400000)) / 100)::DECIMAL(12, 2) AS amount, pick(i, 4, 100) = 0 AS disputed`, "*", "", "k"},
+	{"frames", "pick(i, 1, 800000) AS k, clock(i) AS t, pick(i, 4, 4e7) AS g, unhex(repeat(md5(i::VARCHAR), 1) || md5((-i)::VARCHAR) || md5((i + 1e9)::VARCHAR)) AS f",
+		"k, count(*) AS n, sum(g) AS g, max(t) AS t, min(f) AS lo, max(f) AS hi", "k, sum(n)::BIGINT, sum(g), max(t), min(lo), max(hi)", "k"},
 	{"medians", "zipf(i, 1, 5000) AS k, 50 + zipf(i, 2, 9000000) AS g", "*", "", "k"},
 	{"orders", `i // 4 * 8 AS k, uuid_extract_version(NULL) AS none, md5(i::VARCHAR)::UUID AS id, pick(i, 1, 1e15) / 7e9 AS f,
 		nullif(DATE '2027-01-04' + pick(i, 2, 900)::INT, DATE '2027-01-05') AS day,

@@ -68,7 +68,7 @@ func (s *scope) writeSorted(t *Task, f form, query string) (Result, error) {
 	}
 	var sum uint64
 	out := f.newSortedWriter(t.output(0))
-	out.tag, out.see = t.Side, func(b *lane.Block) {
+	out.tag, out.excerpted, out.see = t.Side, true, func(b *lane.Block) {
 		sum += b.Sum(counts)
 		sample.add(b)
 	}

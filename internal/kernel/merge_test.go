@@ -204,3 +204,17 @@ func TestAMergeRefusesRowsOutOfOrder(t *testing.T) {
 	_, err := r.try(Task{Op: Combine, Stage: r.literal(rows, piece.KeyTerm{Expr: "k"}), Inputs: paths(falling)})
 	equal(t, ClassOf(err), Input)
 }
+
+func TestNarrowRangesOfWideRowsFetchLittleThatIsNotTheirs(t *testing.T) {
+	r := newBench(t)
+	stage, splits := shape{table: "h(i, 1) AS k, unhex(md5(i::VARCHAR) || md5((-i)::VARCHAR) || sha256(i::VARCHAR) || sha256((-i)::VARCHAR)) AS frame", mapSQL: "*", key: "k"}.stage(r, 1, 30000)
+	mapped := r.run(Task{Op: Map, Stage: stage, Inputs: splits})
+	bounds, fetched := boundsOf(mapped.Sample, 4), 0 // about 64 kB each
+	for g := range len(bounds) + 1 {
+		_, size := r.excerpts(bounds.Range(g), paths(mapped)...)
+		fetched += size
+	}
+	if _, size := totals(mapped); len(bounds) < 40 || float64(fetched) > 1.6*size {
+		t.Errorf("%d ranges fetched %d bytes of a file of %v", len(bounds)+1, fetched, size)
+	}
+}

@@ -105,9 +105,23 @@ type sortedWriter struct {
 	folder lane.Folder
 	// see, if it is set, is shown each block, with its keys.
 	see func(*lane.Block)
+	// excerpted says that combines will fetch ranges of the file.
+	excerpted bool
 }
 
 const sortedRows, sortedBytes = 1024, 128 << 10
+
+// A combine fetches about one block too many of each map's file, and a large site's combines want only a few tens of
+// kilobytes of each. So blocks of wide rows end sooner, at about excerptedBytes as they are coded. See journal/parts-in-line.md.
+const excerptedBytes = 24 << 10
+
+// blockRows goes by the blocks so far.
+func (w *sortedWriter) blockRows() int {
+	if !w.excerpted || w.file.Rows == 0 {
+		return sortedRows
+	}
+	return int(min(max(excerptedBytes*w.file.Rows/w.file.Size, sortedRows/8), sortedRows))
+}
 
 func (f form) newSortedWriter(path string) *sortedWriter {
 	return &sortedWriter{file: lane.NewWriter(path, nil), pending: f.newKeyedBlock(), folder: f.keyedFolder()}
@@ -117,8 +131,9 @@ func (w *sortedWriter) add(rows lane.Sorted) error {
 	// Rows may be of any width, so the bytes are counted after every few.
 	few := min(sortedRows, 1+sortedBytes/2*rows.Block.Rows/(rows.Block.Size()+1))
 	for len(rows.Order) > 0 {
-		rows = w.folder.Take(w.pending, rows, min(few, max(sortedRows-w.pending.Rows, sortedRows/8)))
-		if w.pending.Rows >= sortedRows || w.pending.Size() >= sortedBytes {
+		most := w.blockRows()
+		rows = w.folder.Take(w.pending, rows, min(few, max(most-w.pending.Rows, most/8)))
+		if w.pending.Rows >= most || w.pending.Size() >= sortedBytes {
 			if err := w.flush(); err != nil {
 				return err
 			}
