@@ -226,7 +226,7 @@ func (c clerk) schemaOf(path string, format fileformat.Format) (_ Schema, err er
 		schema.Columns, schema.Empty = withoutGuesses(schema.Columns)
 		return schema, err
 	}
-	notes, err := notesOf(c.db, literally([]string{path})[0])
+	notes, err := footersOf(c.db).notesOf(literally([]string{path})[0])
 	if schema.RangeIndex, schema.WideIntegers = notes.rangeIndex(), notes.hasWideIntegers(); err != nil {
 		return schema, err
 	}

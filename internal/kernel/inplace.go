@@ -40,7 +40,7 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 	var split Converted
 	var misleads bool
 	if err = v.checkParquet(path); err == nil {
-		misleads, err = hasSignedBounds(c.db, literally([]string{path})[0])
+		misleads, err = footersOf(c.db).hasSignedBounds(literally([]string{path})[0])
 	}
 	if err == nil && (misleads || v.respelled[path] != nil) {
 		return []Converted{{Respelled: true}}, nil
@@ -61,9 +61,9 @@ func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
 
 // hasSignedBounds reports whether text or decimals have only Parquet's deprecated bounds. Old writers found those by comparing
 // signed bytes, and DuckDB would skip rows by them. It takes the path as DuckDB should have it.
-func hasSignedBounds(db *duck.DB, path string) (bool, error) {
-	rows, err := db.Script("SELECT 1 FROM parquet_metadata(" + sqltext.List([]string{path}) +
-		") WHERE type LIKE '%BYTE_ARRAY' AND (stats_min IS NOT NULL AND stats_min_value IS NULL OR stats_max IS NOT NULL AND stats_max_value IS NULL) LIMIT 1")
+func (f *footers) hasSignedBounds(path string) (bool, error) {
+	rows, err := f.ask(path, question{"1", "parquet_metadata",
+		"type LIKE '%BYTE_ARRAY' AND (stats_min IS NOT NULL AND stats_min_value IS NULL OR stats_max IS NOT NULL AND stats_max_value IS NULL)"})
 	return len(rows) > 0, err
 }
 

@@ -24,7 +24,7 @@ func (c clerk) withInstants(path string, own []piece.Column, footer [][]string) 
 	if err != nil || strings.HasPrefix(writer[0][0], "impala") { // whose timestamps are clock times
 		return own, err
 	}
-	n, err := notesOf(c.db, literal[0])
+	n, err := footersOf(c.db).notesOf(literal[0])
 	if err != nil {
 		return nil, err
 	}

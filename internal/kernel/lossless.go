@@ -27,7 +27,7 @@ func (v converter) checkParquet(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := checkPages(v.db, path, Input); ClassOf(err) == Input {
+	if err := footersOf(v.db).checkPages(path, Input); ClassOf(err) == Input {
 		return errorf(Input, "%s: %v", path, err)
 	} else if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (v converter) checkParquet(path string) error {
 // checkNotes refuses a file whose notes say that some values mean something other than what DuckDB reads.
 func (v converter) checkNotes(path string) error {
 	literal := literally([]string{path})[0]
-	n, err := notesOf(v.db, literal)
+	n, err := footersOf(v.db).notesOf(literal)
 	if err := cmp.Or(err, v.refuseUnits(path, n)); err != nil {
 		return err
 	}

@@ -13,9 +13,6 @@ import (
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
-
-	"braid/internal/base/sqltext"
-	"braid/internal/kernel/duck"
 )
 
 // notes are a footer's keys and values. One that cannot be parsed says nothing against the file.
@@ -28,8 +25,8 @@ const (
 )
 
 // notesOf takes the path as DuckDB should have it. It passes over keys and values that are not text.
-func notesOf(db *duck.DB, path string) (notes, error) {
-	rows, err := db.Script("SELECT try(decode(key)), try(decode(value)) FROM parquet_kv_metadata(" + sqltext.List([]string{path}) + ")")
+func (f *footers) notesOf(path string) (notes, error) {
+	rows, err := f.ask(path, question{"try(decode(key)), try(decode(value))", "parquet_kv_metadata", "true"})
 	all := notes{}
 	for _, row := range rows {
 		all[row[0]] = row[1]

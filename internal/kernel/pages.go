@@ -12,14 +12,12 @@ import (
 	"math"
 
 	"braid/internal/base/readsum"
-	"braid/internal/base/sqltext"
-	"braid/internal/kernel/duck"
 )
 
 // checkPages gives an error of the class that the caller names.
-func checkPages(db *duck.DB, path string, class Class) error {
-	chunks, err := db.Select("SELECT if(dictionary_page_offset BETWEEN 1 AND data_page_offset, dictionary_page_offset, data_page_offset), total_compressed_size, path_in_schema " +
-		"FROM parquet_metadata(" + sqltext.List(literally([]string{path})) + ") WHERE num_values > 0")
+func (f *footers) checkPages(path string, class Class) error {
+	const start = "if(dictionary_page_offset BETWEEN 1 AND data_page_offset, dictionary_page_offset, data_page_offset)"
+	chunks, err := f.ask(literally([]string{path})[0], question{start + ", total_compressed_size, path_in_schema", "parquet_metadata", "num_values > 0"})
 	if err != nil {
 		return err
 	}

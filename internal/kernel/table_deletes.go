@@ -69,7 +69,7 @@ func (d *deleteReader) admit(path string, deletes piece.Deletes) (string, error)
 		return "", err
 	}
 	if d.cells[path] = cells[0]; !deletes.IsVector() {
-		err = checkPages(d.engine.db, cells[0], Query)
+		err = footersOf(d.engine.db).checkPages(cells[0], Query)
 	}
 	return cells[0], err
 }
@@ -95,7 +95,7 @@ func (d *deleteReader) addKeys(byKeys map[string]*keyJoin, cell string, keys []p
 }
 
 func (d *deleteReader) readingOfKeys(cell string, keys []piece.Field) (r reading, err error) {
-	footer, err := d.engine.db.Texts(storedFieldsOf(cell))
+	footer, err := footersOf(d.engine.db).ask(cell, storedFields)
 	if err != nil {
 		return r, err
 	}

@@ -75,7 +75,7 @@ func (p *Pool) Transcribe(ctx context.Context, from string, file piece.File, to 
 
 func (c clerk) transcribe(t *transcription) (written piece.Hash, err error) {
 	own, err := c.describe(ownRows(t.From))
-	if err := cmp.Or(err, checkPages(c.db, t.From, Query)); err != nil {
+	if err := cmp.Or(err, footersOf(c.db).checkPages(t.From, Query)); err != nil {
 		return written, err
 	}
 	selected, present := []string{"NULL AS nothing"}, []string{"false"}
@@ -106,23 +106,25 @@ func (c clerk) transcribe(t *transcription) (written piece.Hash, err error) {
 func (e *engine) readTableFiles(files []Plain, columns []piece.Column) (reads []string, err error) {
 	var last reading
 	var alike []string
-	deletes := newDeleteReader(e)
+	var paths []string
+	files = slices.DeleteFunc(slices.Clone(files), func(file Plain) bool { return file.Table == nil })
 	for _, file := range files {
-		if file.Table == nil {
-			continue
-		}
-		cells, err := e.admit([]string{file.Path})
+		paths = append(paths, file.Path)
+	}
+	cells, err := e.admit(paths)
+	if err != nil {
+		return nil, err
+	}
+	deletes, footers := newDeleteReader(e), footersOf(e.db, cells...)
+	for i, file := range files {
+		next, err := footers.readingOf(file.Table, cells[i], deletes, columns)
 		if err != nil {
-			return nil, err
-		}
-		next, err := e.readingOf(file.Table, cells[0], deletes, columns)
-		if err != nil {
-			return nil, errorf(ClassOf(classify(err)), "%s: %s", file.Table.Name, strings.ReplaceAll(err.Error(), cells[0], "it"))
+			return nil, errorf(ClassOf(classify(err)), "%s: %s", file.Table.Name, strings.ReplaceAll(err.Error(), cells[i], "it"))
 		}
 		if next != last {
 			last, alike, reads = next, nil, append(reads, "")
 		}
-		alike = append(alike, cells[0])
+		alike = append(alike, cells[i])
 		// For can_have_nan, see readParquet.
 		reads[len(reads)-1] = fmt.Sprintf("SELECT %s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true) AS stored(%s)%s", last.selected, sqltext.List(alike), last.aliases, last.where)
 	}
@@ -135,20 +137,19 @@ type reading struct {
 	footer                   string // only files with equal fields may be read together
 }
 
-func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, columns []piece.Column) (r reading, err error) {
-	path := sqltext.List([]string{cell})
-	footer, err := e.db.Select(storedFieldsOf(cell))
+func (f *footers) readingOf(file *TableFile, cell string, deletes *deleteReader, columns []piece.Column) (r reading, err error) {
+	footer, err := f.ask(cell, storedFields)
 	if err != nil {
 		return r, err
 	}
-	counted, err := e.db.Select("SELECT num_rows FROM parquet_file_metadata(" + path + ")")
+	counted, err := f.ask(cell, question{"num_rows", "parquet_file_metadata", "true"})
 	if err != nil {
 		return r, err
 	}
 	if rows := number(counted[0][0]); file.Rows >= 0 && rows != file.Rows {
 		return r, errorf(Query, "it has %d rows, and its table's log says %d; restore the file that was committed", rows, file.Rows)
 	}
-	if err := checkPages(e.db, cell, Query); err != nil {
+	if err := f.checkPages(cell, Query); err != nil {
 		return r, err
 	}
 	root, _ := parseStored(footer)
@@ -156,7 +157,7 @@ func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, 
 	if file.Schema.ByID && !p.byID && !slices.ContainsFunc(file.Schema.Fields, func(f piece.Field) bool { return len(f.Stored) > 0 }) {
 		return r, errorf(Query, "its columns have no field IDs, and its table has no name mapping to find them by")
 	}
-	misleads, err := hasSignedBounds(e.db, cell)
+	misleads, err := f.hasSignedBounds(cell)
 	if err != nil {
 		return r, err
 	}
@@ -167,11 +168,11 @@ func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, 
 		}
 		return value + " AS " + sqltext.Name(c.Name)
 	})
-	n, err := notesOf(e.db, cell)
+	n, err := f.notesOf(cell)
 	if err != nil {
 		return r, err
 	}
-	if err := n.calendar().refuseShifted(e.db, cell, Query); err != nil {
+	if err := n.calendar().refuseShifted(f.db, cell, Query); err != nil {
 		return r, err
 	}
 	r.aliases, r.footer = root.aliases(), fmt.Sprintf("%q", footer)
@@ -182,10 +183,8 @@ func (e *engine) readingOf(file *TableFile, cell string, deletes *deleteReader, 
 // mayBeBytes matches a type that Parquet may store, at some depth, as an array of bytes.
 var mayBeBytes = lazy.Regexp(`VARCHAR|BLOB|DECIMAL|UUID`)
 
-// storedFieldsOf is a query for what parseStored takes.
-func storedFieldsOf(path string) string {
-	return "SELECT name, num_children, field_id, converted_type, repetition_type, duckdb_type FROM parquet_schema(" + sqltext.List([]string{path}) + ")"
-}
+// storedFields asks for what parseStored takes.
+var storedFields = question{"name, num_children, field_id, converted_type, repetition_type, duckdb_type", "parquet_schema", "true"}
 
 // columnAt is the alias of a file's column.
 func columnAt(place int) string { return fmt.Sprint("c", place) }
