@@ -81,6 +81,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The kernel's CPU time](kernel-cpu.md): the sorter groups rare keys, as packed words; a quarter less CPU, and every target missed
 - [Checksums for DuckDB's spills](spill-checksums.md): summed in `pwrite` in place of software AES; a third to a fifth of the CPU
 - [Rows from slices stay apart in a piece](sliced-pieces.md): the pack takes its base from there, and a staging table needs none
+- [Slices' parts in line](parts-in-line.md): a family shares its bounds, and a range's tasks run on the node with its parts
 - [Writing parts without DuckDB](parquet-writer.md): Parquet straight from lanes, in under half the time
 - [The fixed costs of a task and a job](fixed-costs.md): a quarter less CPU in a small night, what asking costs a cold one, and why small jobs share no scan
 - [The shuffle inside a site](shuffle.md): maps write sorted, indexed files; combines read ranges and merge in Go; the cut is gone

@@ -64,7 +64,7 @@ With the rule for ties, for windows or for zeros taken out, a test fails. My fir
 
 ## What is left
 
-- The twin reads whole parts, which overlap its group about twice over on 30 machines. [Smaller row groups](parquet-writer.md) did not help.
+- The twin reads whole parts, which overlap its group about twice over on 30 machines. [Smaller row groups](parquet-writer.md) did not help. [Parts are now in line](parts-in-line.md) with the groups.
 - A rollup's reduce groups rows in DuckDB that a merge could fold. By its profile that would spare about a tenth of the reduce.
 - No group stays in memory from task to task, so a cold rollup that asks before sending gains only from the writer and the codec.
   **Its target of 800 ns a row after the map is not met.** It took 2,510, and was not measured again. In `BenchmarkSteps` the sensors' reduce went from 1,365 ms to 964, and pack and unpack from 2,600 to 2,310. The combine did not change.
