@@ -123,6 +123,8 @@ With a whole day written into `ledger-grace`, that table's 6 went. In another cl
 
 From format 12 or less, each site moves its failed, open and interrupted loads from the ledger to its own log, with the notices in its nodes' `outbox` folders.
 
+Format 15 adds whether a loaded file's rows recur and how its last line ends, whether an attachment doubts copies, and a grid of keys for a family's homes.
+
 Format 6 adds series and slices. A release that does not know of them would keep their files for ever, even after their rows had been dropped.
 Format 8 adds Iceberg's equality deletes, jobs' history, and the options `--format`, `--exclude` and `--comment`. A release that does not know
 of them would read deleted rows and excluded files.
