@@ -22,6 +22,7 @@ NO_TABLE = "does not exist"
 OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
 UNANSWERED = "has yet to say whether a load failed"  # Of a site that a job with a provisional pin waits for.
 COMPACT = "COMPACT"  # The statement of a job that braid submits by itself. writes.py follows those.
+ADD_ENVIRONMENT = "CREATE ENVIRONMENT"  # The statement of the job that records a `braid environment add`. scorers.py counts those.
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
 KEPT_DAYS = 2  # The policy of the table `aging`.
 
@@ -130,7 +131,7 @@ class History:
                 job = reply.get("job", reply)
                 if entry["what"] == "chain" and entry["exit"] == 5 and job.get("id") == "":
                     continue  # No node answered its submission, so its outcome is unknown. See night_failed.
-                if "attempt" in job and not job.get("sql", "").startswith(UNFOLLOWED) and job.get("statement") != COMPACT:
+                if "attempt" in job and not job.get("sql", "").startswith(UNFOLLOWED) and job.get("statement") not in (COMPACT, ADD_ENVIRONMENT):
                     self.sight(job | progress(reply), entry)
                 if "parts" in reply:
                     self.jobs[job["id"]].parts = [part["file"]["hash"] for part in reply["parts"]]

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from answers import Oracle
-from history import UNFOLLOWED, History
+from history import ADD_ENVIRONMENT, UNFOLLOWED, History
 
 FUNCTIONS = {
     "dice": "import random\ndef dice(ids): return [random.randrange(3000) for _ in ids]",
@@ -38,6 +38,11 @@ def score(client: Any) -> None:
 
 def functions_give_one_value(history: History, oracle: Oracle) -> Iterator[str]:
     adds = history.all("environment")
+    for listing in history.all("jobs", exit=0):
+        count = sum(job.get("statement") == ADD_ENVIRONMENT for job in listing["got"])
+        least, most = sum(add["exit"] == 0 and add["ended"] < listing["began"] for add in adds), sum(add["began"] < listing["ended"] for add in adds)
+        if not least <= count <= most:
+            yield f"{count} jobs had added an environment by {listing['began']}, and {least} to {most} commands had"
     yield from (f"a job with Python functions failed: {call['error']}" for call in history.all("score") if call["exit"] in (1, 3))
     for call in history.all("score", exit=0):
         rows = oracle.read([call["file"]])

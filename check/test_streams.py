@@ -170,6 +170,23 @@ class Streams(Record):
         self.night(2, "0,2,t2,2", "0,1,t1,1", "1,1,t1,1", "2,1,t2,2")
         self.expect(FOLLOWS)
 
+    def environments(self, exits, jobs):
+        for exit in exits:
+            self.add("environment", exit=exit, number=1)
+        self.add("jobs", exit=0, got=[{"id": f"e{n}", "attempt": "a", "statement": "CREATE ENVIRONMENT", "table": ""} for n in range(jobs)])
+
+    def test_each_added_environment_is_a_job(self):
+        self.environments([0, 5, None], 2)
+        self.expect()
+
+    def test_environment_that_nobody_added(self):
+        self.environments([0], 2)
+        self.expect("functions_give_one_value")
+
+    def test_confirmed_environment_is_forgotten(self):
+        self.environments([0], 0)
+        self.expect("functions_give_one_value")
+
     def unsubmitted_step(self, exit):
         step = {"id": "", "attempt": "", "request_id": "", "name": STATE, "table": "", "state": "failed", "reason": "no node could answer"}
         self.add("chain", night=1, exit=exit, got=[step | {"bytes": 0, "partial": [], "warnings": []}])

@@ -231,6 +231,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Uploads from a notebook](uploads.md): a transaction's change waits on the node, and is one statement at `COMMIT`
 - [Translating Spark SQL](spark-translator.md): SQLGlot parses, and a table of functions translates or refuses
 - [A drain's rounds of consensus](drain-rounds.md): from 13 to 6, and a failed seed that they explain
+- [What a process's start costs](process-starts.md): nearly half of the recorded check's CPU time; why its tasks of 40 ms take seconds
 - [Flight SQL](flight-sql.md): the ticket is the SQL; DuckDB makes the batches
 - [A quorum that lasts for seconds](short-quorum.md): a lost voter is replaced before anything is added, and what a new leader may believe
 - [A drain's moves share writes](drain-batches.md): each load still moves by itself, and the heir groups the writes

@@ -12,6 +12,9 @@ It waited for `braid explain` to say that the table is read as a copy, which tha
 The recorded check's judge failed seed 84004 for two jobs without an id. A folder lists so each statement whose submission had no answer, and exits with 5. The judge knew that of the other folders, but not of the shippers' chain.
 It now passes over those entries only if the chain exited with 5. A doctored history with a refusal still fails, and the chain must still end.
 
+It failed seed 84005 for five jobs that nobody had submitted, and that had no output. Each was the record of one `braid environment add`, which no earlier run had come far enough to list.
+Such jobs are now counted: there must be no fewer than the confirmed commands, and no more than the tried ones. The kept record passes that.
+
 ## Second readings of the others' changes
 
 | Page | Verdict |
