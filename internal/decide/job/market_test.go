@@ -2,6 +2,7 @@ package job_test
 
 import (
 	"testing"
+	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/decide/order"
@@ -47,5 +48,33 @@ func TestAJobSparesTheLinksThatHoldALargerOneBack(t *testing.T) {
 		if load := loadBeside(t, other); intoB(load) != intoB(alone) || fromB(load) != fromB(alone) || load.Delays == nil {
 			t.Errorf("beside a job %s its load is %+v, and alone %+v", name, load, alone)
 		}
+	}
+}
+
+func TestAJobThatOthersWaitForShunsABusySiteOnlyForTheJobsThatGoFirst(t *testing.T) {
+	urgent := order.Load{Attempt: "urgent", Rank: piece.Rank{Priority: 1}, Sites: sevenSites[:1], KiB: [][]int64{{1 << 30}}}
+	reducedAtA := func(chain int, queue time.Duration, others ...order.Load) (groups int) {
+		n := startNight(t, 1, nil, func(site piece.Site, b *order.Bulletin) {
+			if site == "a" {
+				b.Queue, b.Loads = queue, others
+			}
+		})
+		n.Rank.Chain = chain
+		for _, site := range n.play(100e6, nil, combining).reducers {
+			if site == "a" {
+				groups++
+			}
+		}
+		return groups
+	}
+	idle := reducedAtA(0, 0)
+	if got := reducedAtA(0, time.Hour); got >= idle/2 {
+		t.Errorf("a job that nothing waits for reduces %d groups at the busy site, and %d if that is idle", got, idle)
+	}
+	if got := reducedAtA(1, time.Hour); got != idle {
+		t.Errorf("the head of a chain reduces %d groups at the busy site, and %d if that is idle", got, idle)
+	}
+	if got := reducedAtA(1, time.Hour, urgent); got >= idle/2 {
+		t.Errorf("behind an urgent job it reduces %d groups there, and %d if the site is idle", got, idle)
 	}
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"iter"
+	"time"
 
 	"braid/internal/decide/order"
 )
@@ -97,11 +98,24 @@ func (c *cluster) addOtherJobs(n *network) {
 			c.each(n, load, func(from, to int, backlog *int64, _ *float64) { *backlog += load.KiB[from][to] << 10 })
 		}
 	}
+	if c.rank.Chain > 0 {
+		n.overtakeQueues()
+	}
 	if load, found := c.tollKeeper(); found {
 		c.each(n, load, func(from, to int, _ *int64, toll *float64) { *toll = nightWorth * float64(load.Delays[from][to]) })
 	}
 	if c.config.Family != nil {
 		n.chargeForTime()
+	}
+}
+
+// overtakeQueues shortens each site's queue to the work of the jobs that go first. A job that others wait for has the first call on
+// the slots. If it counted all the queue, it would send groups away from their slices to shun a wait that it does not have (journal/chains-first.md).
+func (n *network) overtakeQueues() {
+	for i, site := range n.sites {
+		if site.Compute > 0 {
+			n.sites[i].Queue = min(site.Queue, time.Duration(float64(site.Backlog)/site.Compute*float64(time.Second)))
+		}
 	}
 }
 
