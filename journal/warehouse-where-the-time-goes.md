@@ -309,6 +309,7 @@ A target of 6 needs about 19 s. **The first and the last rows alone take 11 s, a
 
 **Fast links.** My guess had been that the slots were overcounted. But a probe stops once it has shown that a link would carry a site's pieces in four seconds, and that lower bound was taken for the rate.
 36 of the 42 links had never been filled, and their middle one had shown 34 Mbps of its 112. Counting them as endless would also stop the slices of a small cluster on links of 40 Mbps, which do bind. So they count three times.
+On a fresh seed, 771203, the same form then sent 107.5 MB in 24 hours against 102.4 with slices off, which is **5% more, for a target of 10.** Its night took 29.6 s against 28.2, in one run each on five crowded cores.
 
 **Brief jobs.** A job with at most a quarter of a second queued on a link went before all its user's others. That was meant for empty pieces, but most of a warm night's jobs stay so brief, which may explain the 283 kB above.
 Now only 4 kB pass a longer chain. The simulator played the pilot's recording, shrunk to this benchmark's size, on 14 of its networks: the mean night was 25.5 s before and 25.0 after, which is noise.
