@@ -130,20 +130,23 @@ def peak(shippers: int, sites: int, nodes: int, seconds: int) -> None:
 
 
 def dark(shippers: int, seconds: int, every: int) -> None:
-    """Site c is cut off while its shippers go on, each with a file every so many seconds. A job is submitted just before it returns."""
+    """Site c is cut off while its shippers go on, each with a file every so many seconds. A job is submitted just before it returns.
+
+    The shippers go on for another 70 s, since a job may wait for them to pause.
+    """
     with far_apart(alike(2, 1) | {"c": "nodes: 3, memory_mb: 512"}) as lab, ThreadPoolExecutor() as pool:
         ingest = Ingest(lab)
         ingest.ship(lab.sites, "-files", 1)
         lab.lab("event", f"cut: c, for: {seconds}s")
         back, before = now() + seconds, lab.usage()
-        flags = "-shippers", shippers, "-every", f"{every}s", "-for", f"{seconds - 5}s", "-patience", "3s", "-grace", "15m"
-        shipping = pool.submit(lambda: (ingest.ship(["c"], *flags), now() - back))
+        flags = "-shippers", shippers, "-every", f"{every}s", "-for", f"{seconds + 70}s", "-patience", "3s", "-grace", "15m"
+        shipping = pool.submit(ingest.ship, ["c"], *flags)
         time.sleep(seconds - 3)
         in_the_dark = lab.since(before, shippers * seconds / every)
         _, files = ingest.count()
         job_s = now() - back
-        shipped, loaded_s = shipping.result()
-        say("since the return", all_loaded_s=loaded_s, job_ended_s=job_s, failed=sum(shipped.errors.values()))
+        say("since the return", job_ended_s=job_s)
+        shipped = shipping.result()
         say("a load", **shipped.figures(), **in_the_dark)
         say("files", in_the_job=files, in_all=ingest.confirmed.files)
         say("all rows are right", s=ingest.check())

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"braid/internal/base/piece"
@@ -132,25 +133,30 @@ func (p *Publisher) publish(ctx context.Context, s Standing, loads []tabledb.Loa
 		}
 		next.Loads = mixed
 	}
-	if _, err := tabledb.InParallel(ctx, next.Loads, p.mirror); err != nil {
+	// Each copy takes several round trips, and a site that returns has a batch for every minute of its outage.
+	copying, while := errgroup.WithContext(ctx)
+	for _, load := range next.Loads {
+		copying.Go(func() error { return p.mirror(while, load) })
+	}
+	if err := copying.Wait(); err != nil {
 		return s.Grant, err
 	}
 	return p.ledger.Publish(ctx, next)
 }
 
 // mirror gives a second site a long list of files, since every site compares its offers with that, even while this one is dark.
-func (p *Publisher) mirror(ctx context.Context, load tabledb.Load) (none struct{}, _ error) {
+func (p *Publisher) mirror(ctx context.Context, load tabledb.Load) error {
 	file, isFile := load.Sources.File()
 	if !isFile {
-		return none, nil
+		return nil
 	}
 	if _, err := p.log.Ledger.Files.Get(ctx, load.ID, file, load.Site); errors.Is(err, tabledb.ErrListLost) {
-		return none, nil // it must not hold up the loads after it
+		return nil // it must not hold up the loads after it
 	}
 	if err := p.log.Ledger.Files.Mirror(ctx, load.ID, file); err != nil {
-		return none, fmt.Errorf("copy the list of the files of %s to a second site: %w", load.ID, err)
+		return fmt.Errorf("copy the list of the files of %s to a second site: %w", load.ID, err)
 	}
-	return none, nil
+	return nil
 }
 
 // IsInStep reports whether the gate is as the grant would have it.

@@ -20,7 +20,8 @@ const (
 
 // A settling keeps a job from starting on a late site's first file. A site that catches up
 // often loads a day in several commands, and the job has waited so long that a few more
-// seconds cost nothing. A seal ends the wait at once.
+// seconds cost nothing. A seal ends the wait at once. A site that was only out of reach, and has gone on
+// loading meanwhile, is not catching up: its shippers would hold every job for the longest time.
 type settling struct {
 	late         []delay        // of the sites that the job has waited for
 	newest       piece.Position // the sum of those sites' at the last look
@@ -32,8 +33,13 @@ func (s *settling) note(v MissingInput) {
 	s.began = time.Time{}
 	for _, d := range slices.Concat(v.delays, v.outranked) {
 		late := d.lack == unloaded || d.lack == partly || d.lack == unreached
-		if late && slices.ContainsFunc(v.delays, d.sameSource) && !slices.ContainsFunc(s.late, d.sameSource) {
+		if !late || !slices.ContainsFunc(v.delays, d.sameSource) {
+			continue
+		}
+		if i := slices.IndexFunc(s.late, d.sameSource); i < 0 {
 			s.late = append(s.late, d)
+		} else if d.lack != unreached {
+			s.late[i].lack = d.lack
 		}
 	}
 }
@@ -46,8 +52,11 @@ func (s *settling) why(tables []tabledb.Table, now time.Time, ask func(delay) ac
 		if len(slices.DeleteFunc(slices.Clone(d.partitions), table.SealedAt(d.site))) == 0 {
 			continue
 		}
-		why = fmt.Sprintf("site %s was late with table %s, and is given a few seconds to load the rest", d.site, d.table)
 		at := ask(d)
+		if d.lack == unreached && at.Steady {
+			continue
+		}
+		why = fmt.Sprintf("site %s was late with table %s, and is given a few seconds to load the rest", d.site, d.table)
 		newest, open = newest+at.Newest, open || at.Open
 	}
 	if s.began.IsZero() {
@@ -69,6 +78,18 @@ type activity struct {
 	// Newest is the position of the last load, and Open says that a load is under way.
 	Newest piece.Position
 	Open   bool
+	// Steady says that the site has loaded without a quiet spell for as long as a job would let it.
+	Steady bool
+}
+
+func isSteady(loads []tabledb.Load, now time.Time) bool {
+	next := now
+	for i := len(loads) - 1; i >= 0 && next.Sub(loads[i].Committed) < quietFor; i-- {
+		if next = loads[i].Committed; now.Sub(next) >= longestSettling {
+			return true
+		}
+	}
+	return false
 }
 
 // askForActivity gives none for a site that does not answer. The job's cut waits for that site anyway.
@@ -81,7 +102,7 @@ func askForActivity(ctx context.Context, m *mesh.Mesh, site piece.Site, table st
 
 func (c cutter) activity(ctx context.Context, table *string) (*activity, error) {
 	tail, err := c.book.Log.Read(ctx, tabledb.TableID(*table))
-	at := activity{Newest: tail.Gate.Trimmed, Open: len(tail.Open) > 0}
+	at := activity{Newest: tail.Gate.Trimmed, Open: len(tail.Open) > 0, Steady: isSteady(tail.Loads, c.book.Latest())}
 	if len(tail.Loads) > 0 {
 		at.Newest = tail.Loads[len(tail.Loads)-1].Positions.Last
 	}

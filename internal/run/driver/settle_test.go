@@ -48,3 +48,33 @@ func TestALateSiteWhoseLoadFailedMayLoadTheRestToo(t *testing.T) {
 		t.Error("the job starts on the site's first file")
 	}
 }
+
+func TestASiteThatWentOnLoadingWhileItWasCutOffHoldsNoJobOnItsReturn(t *testing.T) {
+	now := time.Now()
+	// each gives a load for every second from so many ago up to so many ago.
+	each := func(from, to int) (loads []tabledb.Load) {
+		for ago := from; ago >= to; ago-- {
+			loads = append(loads, tabledb.Load{Committed: now.Add(-time.Duration(ago) * time.Second)})
+		}
+		return loads
+	}
+	for name, c := range map[string]struct {
+		lacks []lack
+		loads []tabledb.Load
+		waits bool
+	}{
+		"its shippers never stopped":        {[]lack{unreached}, each(100, 0), false},
+		"it has just begun to catch up":     {[]lack{unreached}, append(each(900, 600), each(20, 0)...), true},
+		"it was down, and has yet to begin": {[]lack{unreached}, each(900, 600), true},
+		"it also lacked the job's date":     {[]lack{unreached, unloaded, unreached}, each(100, 0), true},
+	} {
+		var s settling
+		for _, lack := range c.lacks {
+			s.note(MissingInput{delays: []delay{{table: "t", site: "c", lack: lack, partitions: []string{"day=2027-01-04"}}}})
+		}
+		why := s.why([]tabledb.Table{{Name: "t"}}, now, func(delay) activity { return activity{Steady: isSteady(c.loads, now)} })
+		if why != "" != c.waits {
+			t.Errorf("%s: the job waits for %q", name, why)
+		}
+	}
+}
