@@ -1,3 +1,64 @@
 # What a load reads
 
-At 100 machines, loads and `braid doctor` [timed out reading other loads' lists](warehouse-at-size.md#the-day-failed).
+At a site of 100 machines, loads and `braid doctor` [timed out reading other loads' lists](warehouse-at-size.md#the-day-failed). This entry finds why, and then measures again the targets that [the last entry](ingest-at-its-limits.md) missed.
+
+## The second wall
+
+The guess was that the lists came from the global ledger. That was half of it. There were three causes, and the first two were found by reading.
+
+1. **Every read of a list of splits asked the whole site.** A node asked the lead where the file's hash was. The lead keeps no catalog of synced files, so it asked every node and waited for the slowest.
+   The doctor and a repeated load did that for one load after another. A merge of 512 small loads did it 512 times, and has a minute. One that fails publishes its loads one by one, which would explain partitions with thousands of them. The run's logs were gone, so that is not shown.
+2. **Each load that waited for a publication read the ledger every 5 ms,** for up to 3 s. A new partition is published at once, so at the top of an hour all of a site's loads wait together.
+3. **An offer read dozens to hundreds of other loads' lists of files, with one request each.** A folder that no longer has a loaded file may have been written again, so the index chose loads by their folder, and by every path in it. A hundred machines had folders of one path.
+   A file that was sent again from another folder had the whole partition read.
+
+| Change | Its own gain |
+|---|---|
+| A list is read from a node that it was dealt to. The deal depends only on the load, the hash and the site's nodes, so any node can compute it. The lead is asked if that fails | No question to the lead for 20 lists at a site of six, also with a node down. Before, each list that the reader lacked cost one |
+| The doctor and the search for lost splits read 32 lists at a time | Not timed by itself |
+| A node's waiting loads share one read of the ledger, every 10 ms | At most 100 reads a second for each table, where each load made up to 200 |
+| One file that has left the folder is looked for by itself, from the newest load on. A folder's other paths are looked up only if another site's load shows them | The first row below |
+| Short lists are read 256 to a request, and kept decoded | The second and the last row |
+| Only a file with new bytes can have the whole partition read for a moved folder | The third row, which the batching alone would also have given at this size |
+| Loads of more than 15 files are sifted as batches are, so a node reads each one's list once | Not timed by itself |
+
+`TestAnOffersReadsDoNotGrowWithItsPartitionsLoads` counts one offer's requests to the ledger and the log, at a node that has read none of the lists:
+
+| The offer | Before, beside 10 loads | Beside 120 | After, beside 10 | Beside 120 |
+|---|---|---|---|---|
+| 60 new files, with `--append` | 17 | 127 | 7 | 7 |
+| A repeat of all the files | 14 | 124 | 4 | 4 |
+| One file, sent again from another folder | 14 | 124 | 4 | 4 |
+| `--replace` | 29 | 131 | 19 | 11 |
+
+A repeat of a whole partition and a replacement still decode all its lists, and take one more request for each 256 loads. The tests that compare the index's verdicts with those of all the files still hold, on random offers.
+
+Two options were rejected. A small load's list of splits could lie in its record, but that adds a stored field and grows the ledger. The lead could list all owners first, but it is the machine that was overloaded.
+
+With these changes and those to the connections, [the run on 250 machines](warehouse-at-size-again.md) was repeated. It does not tell the two apart.
+
+**What a load still asks.** A trace of 236 loads gave some 15 reads of the ledger and 35 of the site's log for each, and five more of the ledger for the lead's sweep. None grows with the table. Four of the 15 only check the table's name.
+
+## The peak, on 32 cores
+
+`run.py peak --seconds 15` has 224 shippers at seven sites, 200 ms apart. It ran three times on a machine that ran nothing else, in turns with c29452b6, which had the same shippers built on its own code. Every answer was exact, and no command failed.
+
+| Build | Nodes at a site | Loads a second | A load's median, s | CPU for a load in the cluster, ms | In the loader |
+|---|---|---|---|---|---|
+| c29452b6 | 1 | 18, 42, 36 | 4.9 to 10.5 | 225 to 347 | 39 to 72 |
+| Now | 1 | **418, 300, 390** | 0.5 to 0.7 | 36 to 43 | 25 to 30 |
+| Now | 3 | **249, 223, 269** | 0.6 to 0.9 | 69 to 72 | 25 to 29 |
+
+The host withheld cores during the old build's first run, and the new one's second.
+**The target of 300 is met with one node at a site, barely so in the worst run, and missed with three.** CPU binds both: the loads times their CPU are 22 to 25 cores, over a time that includes the shippers' start. Two fifths or a quarter of that is the loaders, which would run on other machines.
+Three nodes double the cluster's share, since each split and list is stored three times, and each write to the log is applied three times. Fewer requests for a load would be the next gain.
+
+`run.py live --seconds 60` has 1,000 shippers of a file a minute, in the same three runs:
+
+| | The runs | Target |
+|---|---|---|
+| A load's median, s | 0.08, 0.08, 0.07 | 0.3 |
+| The slowest 1%, s | 0.85, 0.86, 0.78 | 2 |
+| A job's median over its least idle time | 1.07, 1.28, 1.26 | 1.5 |
+
+So the earlier 1.6 times came from sharing four cores with the shippers. No change of this entry is shown to have moved it.

@@ -156,18 +156,24 @@ def grow(totals: list[int]) -> None:
     """One node takes small loads into one partition. At each total, this measures 100 more, and a scan."""
     with Lab({"a": "nodes: 1, cores: 2, memory_mb: 1024"}) as lab:
         ingest = Ingest(lab)
+
+        def scan(table: str) -> None:
+            """The large table has the same rows, from one load. No cache has seen the query."""
+            before, sql = lab.usage(), f"SELECT sum(v) FROM {table} WHERE tag <> 'scan-{time.time_ns()}'"
+            say(f"  a scan of {table}", s=lab.ask("a", sql, ROWS * ingest.confirmed.total), **lab.since(before))
+
         for total in totals:
             ingest.ship(["a"], "-shippers", 8, "-slots", 4, "-files", total - 100 - ingest.confirmed.files)
             before = lab.usage()
             lab.profile("a", f"grow-{total}", 5)
             shipped = ingest.ship(["a"], "-files", 100)
             say(f"at {total}, a load", **shipped.figures(), **lab.since(before, 100), ledger_mb=ledger_mb(lab))
-            before = lab.usage()
-            say("  a scan", s=ingest.check(), **lab.since(before))
+            ingest.check()
+            scan("t")
 
         lab.at("a", "load", "large", lab.write("large.csv", lab.at("a", "sql", "FROM t", "--format", "csv") + "\n"))
-        before, want = lab.usage(), ROWS * ingest.confirmed.total
-        say("  a scan of one large load", s=lab.ask("a", "SELECT sum(v) FROM large", want), **lab.since(before))
+        for table in ["large", "t"] * 3:
+            scan(table)
 
 
 def folded(loads: int) -> None:
