@@ -40,6 +40,8 @@ func TestANewFileIsComparedWithNoBatchsListAndALoadedOneIsFound(t *testing.T) {
 	ok(f.offer("a", plainly, shipped(1000)))
 	before := f.disks.Reads()
 	f.same(len(ok(f.offer("a", plainly, shipped(1001))).Sources), 1)
+	found := []tabledb.Finding{{Partition: "day=1", Listed: []tabledb.FoundFile{{Path: 12345}}}} // a search has yet to read its bytes
+	ok(f.Log.Announce(f.ctx, tabledb.Notice{Run: tabledb.Run{Announcement: ok(f.Log.NewRun(f.ctx, "t", false))}, Table: "t", Loader: "a/0", Stage: tabledb.Found, Found: found}))
 	f.same(f.disks.Reads(), before)
 
 	moved := shipped(50)

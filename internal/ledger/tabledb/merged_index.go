@@ -126,7 +126,7 @@ func (k *knownContents) noteMarks(load piece.Owner, sources []Source, beside boo
 		return marks
 	}
 	for _, source := range sources {
-		if marks = source.appendMarks(marks, beside); beside { // for sourceReader.inFolders
+		if marks = source.appendMarks(marks, beside); beside && source.Fingerprint.Folder != 0 { // for sourceReader.inFolders
 			marks = append(marks, uint32(source.Fingerprint.Folder))
 		}
 	}
@@ -141,25 +141,15 @@ func (k *knownContents) noteMarks(load piece.Owner, sources []Source, beside boo
 func (s *sieve) sourcesOf(ctx context.Context, l *Ledger, load Load, essential bool) ([]Source, error) {
 	if s == nil || load.Members == 0 && (!essential || len(load.FileMarks) > 0) {
 		return l.Sources(ctx, load)
-	} else if err := l.CheckLoad(load); err != nil {
+	} else if err := l.CheckLoad(load); err != nil || s.passesOver(l, &load) { // another offer may have just read it
 		return nil, err
 	}
-	all, isCached := l.decoded.lists.Get(load.Sources.Hash)
-	if !isCached {
-		var err error
-		if all, err = l.readSources(ctx, load); err != nil {
-			return nil, err
-		}
-	}
-	known := &l.MirrorOf(TableOfLoad(load.ID)).contents
-	if load.Members > 0 {
-		known.noteMarks(load.ID, all, false)
-	}
-	if s.isBeside(&load) {
-		known.noteMarks(load.ID, all, true)
+	all, err := sourceReader{l}.marked(ctx, load, s.isBeside(&load))
+	if err != nil || s.passesOver(l, &load) {
+		return nil, err
 	}
 	kept := s.sift(load, all)
-	if len(kept) > 0 && !isCached {
+	if len(kept) > 0 {
 		l.decoded.add(load.Sources.Hash, all)
 	}
 	return kept, nil

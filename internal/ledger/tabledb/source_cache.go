@@ -4,10 +4,13 @@ package tabledb
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
@@ -21,6 +24,8 @@ const decodedFiles = 200_000
 // decodedLists are by their hashes. Do not change them.
 type decodedLists struct {
 	lists *lru.Cache[piece.Hash, []Source]
+	// reading has the lists that are being read for a sieve.
+	reading singleflight.Group
 
 	mu    sync.Mutex
 	files int
@@ -45,6 +50,39 @@ func (d *decodedLists) add(hash piece.Hash, sources []Source) {
 
 // A sourceReader reads many loads' lists through that cache.
 type sourceReader struct{ l *Ledger }
+
+// markedWithin is ample for the longest list of a fold over the slowest link.
+const markedWithin = 2 * time.Minute
+
+// marked gives all of a load's sources, which must not be changed, and notes their marks. Offers share the work, and it outlasts one that gives up.
+// When a site publishes an outage's batches, every open command meets them at once, and would otherwise run out of time decoding them beside the others.
+func (r sourceReader) marked(ctx context.Context, load Load, beside bool) ([]Source, error) {
+	l := r.l
+	read := l.decoded.reading.DoChan(fmt.Sprint(load.ID, beside), func() (_ any, err error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), markedWithin)
+		defer cancel()
+		all, isCached := l.decoded.lists.Get(load.Sources.Hash)
+		if !isCached {
+			if all, err = l.readSources(ctx, load); err != nil {
+				return all, err
+			}
+		}
+		known := &l.MirrorOf(TableOfLoad(load.ID)).contents
+		if load.Members > 0 {
+			known.noteMarks(load.ID, all, false)
+		}
+		if beside {
+			known.noteMarks(load.ID, all, true)
+		}
+		return all, nil
+	})
+	select {
+	case <-ctx.Done():
+		return nil, fmt.Errorf("read the list of the files of %s: %w: %w", load.ID, core.ErrUnavailable, ctx.Err())
+	case result := <-read:
+		return result.Val.([]Source), result.Err
+	}
+}
 
 // readShort brings those of some loads' lists that are in the ledger into the cache, hundreds with each request.
 // One that it cannot read is left to readSources, which says why.
