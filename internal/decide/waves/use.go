@@ -147,6 +147,16 @@ func (u Use) loadedSince(units []Unit) (bytes int64) {
 	return bytes
 }
 
+// loadedToday is the bytes that arrived in the day before the time as of which the amounts are.
+func (u Use) loadedToday(units []Unit) (bytes int64) {
+	for _, unit := range units {
+		if unit.Arrived.Unix() > u.Faded-day {
+			bytes += unit.Bytes
+		}
+	}
+	return bytes
+}
+
 // A Choice is a key that is worth a copy. Share is the bytes that jobs shuffle by it for each byte that is loaded.
 type Choice struct {
 	Column string
@@ -158,19 +168,21 @@ type Choice struct {
 // if it cannot be a key. Of columns that serve about the same shuffles, the one with more values is spread more evenly.
 func (u Use) Choose(units []Unit, copied []string, values func(column string) int64) (chosen []Choice) {
 	loaded := float64(u.Loaded) + float64(max(0, u.loadedSince(units)-u.Daily)) // tonight's jobs will read today's loads
+	// However much has come today, it is no reason to give a copy up before tonight's jobs have had their chance to read it.
+	beforeToday := min(loaded, float64(u.Loaded)+float64(u.loadedSince(units)-u.loadedToday(units)))
 	left := slices.Clone(u.Shuffles)
 	for len(chosen) < mostChosen {
 		var best Choice
 		var bestScore float64
 		for _, s := range left {
 			for _, column := range s.Columns {
-				sum, least, runs := sumBy(left, column), chosenShare, float32(twiceRuns)
+				sum, least, runs, of := sumBy(left, column), chosenShare, float32(twiceRuns), loaded
 				if slices.Contains(copied, column) {
-					least, runs = keptShare, onceRuns
+					least, runs, of = keptShare, onceRuns, beforeToday
 				} else if sum.Named {
 					runs = onceRuns
 				}
-				share := float64(sum.Bytes) / max(loaded, 1)
+				share := float64(sum.Bytes) / max(of, 1)
 				if share < least || sum.Runs < runs || sum.Bytes < 2*LeastBytes {
 					continue
 				}

@@ -21,7 +21,7 @@ type useWorld struct {
 func (w *useWorld) night(named bool, shares map[string]float32) {
 	n := len(w.units)
 	w.now = time.Unix(epoch+int64(n+1)*day, 0)
-	w.units = append(w.units, Unit{Span: hours(24*n, 24*n+24), Bytes: 1 << 30, Since: int64(n + 1)})
+	w.units = append(w.units, Unit{Span: hours(24*n, 24*n+24), Bytes: 1 << 30, Since: int64(n + 1), Arrived: w.now})
 	w.Use = w.At(w.now)
 	for columns, share := range shares {
 		w.Use = w.Plus(Use{Shuffles: []Shuffle{{Columns: strings.Fields(columns), Days: 1, Bytes: share * (1 << 30), Runs: 1, Named: named}}})
@@ -70,6 +70,25 @@ func TestAKeyIsChosenForAHabitAndIsGivenUpAfterIt(t *testing.T) {
 	}
 	if left := w.At(w.now.Add(30 * day * time.Second)).Shuffles; len(left) > 0 {
 		t.Errorf("a month later the record has %v", left)
+	}
+}
+
+func TestABusyDayDoesNotEndACopyBeforeItsNight(t *testing.T) {
+	var w useWorld
+	w.night(true, map[string]float32{"k": 0.3})
+	w.now = w.now.Add(20 * time.Hour)
+	w.units = append(w.units, Unit{Span: hours(24, 44), Bytes: 20 << 30, Since: 2, Arrived: w.now})
+	isKept := func(u Use, now time.Time) bool {
+		return len(u.At(now).Choose(w.units, w.copied, func(string) int64 { return 1e6 })) == 1
+	}
+	if !isKept(w.Use, w.now) {
+		t.Error("the day's loads ended the copy")
+	}
+	if !isKept(w.At(w.now).Through(2, w.units, w.now), w.now) {
+		t.Error("a midday query ended the copy")
+	}
+	if isKept(w.Use, w.now.Add(25*time.Hour)) {
+		t.Error("the copy outlived a night in which no job read those loads")
 	}
 }
 

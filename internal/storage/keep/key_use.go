@@ -71,7 +71,7 @@ func (k Keys) Choose(table tabledb.Table, series []ledger.Series) []waves.Choice
 	}
 	var loads []waves.Unit
 	for _, load := range table.Loads {
-		loads = append(loads, waves.Unit{Since: load.Since, Bytes: load.Sum().Bytes})
+		loads = append(loads, waves.Unit{Since: load.Since, Arrived: load.Committed, Bytes: load.Sum().Bytes})
 	}
 	return k.Uses[id].Choose(loads, copied, func(column string) int64 {
 		if described, why := slicing.CopyOf(table.Columns, column, k.Rules.OfTable(table.Name)); why == "" {
