@@ -221,13 +221,18 @@ func freeBytes(dir string) int64 {
 	return max(0, int64(disk.Bavail)*block-min(reserveBytes, int64(disk.Blocks)*block/20))
 }
 
-// Size is the bytes of the whole disk that the store is on, or 0 if the system does not say.
+// Size is the bytes of the disk that the store is on, or 0 if the system does not say.
 func (s *Store) Size() int64 {
 	var disk syscall.Statfs_t
 	if syscall.Statfs(s.dir, &disk) != nil {
 		return 0
 	}
-	return int64(disk.Blocks) * int64(disk.Bsize)
+	return usable(disk)
+}
+
+// usable leaves out the blocks that the file system holds back, as df's percentage does. They would make an empty disk look partly full.
+func usable(disk syscall.Statfs_t) int64 {
+	return int64(disk.Blocks-disk.Bfree+disk.Bavail) * int64(disk.Bsize)
 }
 
 // classify marks the system's ways of saying that the disk is full.
