@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
@@ -21,6 +20,7 @@ import (
 	"braid/internal/run/site"
 	"braid/internal/run/wan"
 	"braid/internal/storage/keep"
+	"braid/internal/storage/store"
 )
 
 const (
@@ -62,9 +62,9 @@ type Vitals struct {
 func (s *Surveyor) Vitals() Vitals {
 	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Totals: s.Totals(), Mismatched: s.Mesh.Versions().Mismatched(), ShutIn: s.Mesh.ShutIn()}
 	v.Programs, v.NoPrograms, v.Machine = s.Programs, s.NoPrograms, s.Machine
-	var disk unix.Statfs_t
-	if unix.Statfs(s.Data, &disk) == nil {
-		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)
+	var disk syscall.Statfs_t
+	if syscall.Statfs(s.Data, &disk) == nil {
+		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), store.Usable(disk)
 	}
 	v.Clock = time.Now().UnixNano()
 	return v

@@ -227,11 +227,11 @@ func (s *Store) Size() int64 {
 	if syscall.Statfs(s.dir, &disk) != nil {
 		return 0
 	}
-	return usable(disk)
+	return Usable(disk)
 }
 
-// usable leaves out the blocks that the file system holds back, as df's percentage does. They would make an empty disk look partly full.
-func usable(disk syscall.Statfs_t) int64 {
+// Usable is a disk's size without the blocks that the file system holds back, as in df's percentage. They would make an empty disk look partly full.
+func Usable(disk syscall.Statfs_t) int64 {
 	return int64(disk.Blocks-disk.Bfree+disk.Bavail) * int64(disk.Bsize)
 }
 
