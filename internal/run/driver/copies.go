@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -39,6 +40,7 @@ type copyFinder struct {
 	series  func() []ledger.Series
 	judge   func(context.Context, *piece.Scan) (job.Offer, error)
 	outputs outputFinder
+	within  time.Duration
 
 	parts  sync.Map // by attempt
 	mu     sync.Mutex
@@ -63,7 +65,7 @@ func (f *copyFinder) of(ctx context.Context, table *tabledb.Table) []copySlice {
 }
 
 func (f *copyFinder) ofSeries(ctx context.Context, table *tabledb.Table, series ledger.Series) (found []copySlice) {
-	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+	ctx, cancel := context.WithTimeout(ctx, f.within)
 	defer cancel()
 	all, err := ledger.SlicesOf(f.book).Of(ctx, series.Recipe)
 	if err != nil {
@@ -121,7 +123,7 @@ func (f *copyFinder) offer(ctx context.Context, table *tabledb.Table, scan *piec
 	if err != nil {
 		return job.Offer{WhyNot: "its copies could not be looked up: " + err.Error()}
 	}
-	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+	ctx, cancel := context.WithTimeout(ctx, f.within)
 	defer cancel()
 	offer.CopyKey = key
 	for _, slice := range f.of(ctx, table) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -31,9 +32,10 @@ const (
 
 // An outputFinder serves a copyFinder.
 type outputFinder struct {
-	book  *ledger.Ledger
-	pool  *kernel.Pool
-	parts sync.Map // []piece.Part, by attempt
+	within time.Duration
+	book   *ledger.Ledger
+	pool   *kernel.Pool
+	parts  sync.Map // []piece.Part, by attempt
 }
 
 // keysOfOutput lists the columns that divide some of a table's outputs which are worth reading at their homes.
@@ -56,7 +58,7 @@ func sizeOf(files []piece.Split) (size int64) {
 
 // offer has one unit for each output. That stands for those of its files which are pinned, and which the scan may find rows in.
 func (f *outputFinder) offer(ctx context.Context, table *tabledb.Table, scan *piece.Scan, key string) job.Offer {
-	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+	ctx, cancel := context.WithTimeout(ctx, f.within)
 	defer cancel()
 	scanned, err := f.scanned(ctx, table, scan)
 	if err != nil {

@@ -23,8 +23,18 @@ import (
 	"braid/internal/plan"
 )
 
-// findSlicesWithin bounds each read of the nearest voter. A job goes on without the slices that it could not look up.
-const findSlicesWithin = 5 * time.Second
+// findSlicesWithin bounds each search of the nearest voter. A job goes on without the slices that it could not look up, and sends their rows again.
+// So the larger its tables, the longer it waits: the voter is slowest just when a whole night's jobs begin.
+func findSlicesWithin(tables []tabledb.Table) time.Duration {
+	const least, most, bytesForASecond = 5 * time.Second, 2 * time.Minute, 100 << 20
+	var bytes int64
+	for _, table := range tables {
+		for i := range table.Loads {
+			bytes += table.Loads[i].Sum().Bytes
+		}
+	}
+	return min(most, least+time.Duration(bytes/bytesForASecond)*time.Second)
+}
 
 // release is what recipes take for the versions of braid and DuckDB.
 var release = sync.OnceValue(func() string { return string(mesh.VersionWith(duck.Version())) })
@@ -36,6 +46,7 @@ type SliceFinder struct {
 	tables []tabledb.Table
 	series func() []ledger.Series // of those tables
 	copies *copyFinder
+	within time.Duration
 
 	mu    sync.Mutex
 	dated map[string][]string // by table, as slicing.DateColumns gives them
@@ -55,9 +66,9 @@ type Sliceable struct {
 
 // FindSlices takes a job's pinned tables, with all their loads. It lists their series while the caller goes on.
 func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tables []tabledb.Table) *SliceFinder {
-	f := &SliceFinder{book: book.Local(), pool: pool, tables: tables, dated: map[string][]string{}, sides: map[sideOfStage]Sliceable{}}
+	f := &SliceFinder{book: book.Local(), pool: pool, tables: tables, within: findSlicesWithin(tables), dated: map[string][]string{}, sides: map[sideOfStage]Sliceable{}}
 	f.series = sync.OnceValue(func() []ledger.Series {
-		ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+		ctx, cancel := context.WithTimeout(ctx, f.within)
 		defer cancel()
 		all, err := ledger.SlicesOf(f.book).AllSeries(ctx)
 		if err != nil {
@@ -66,8 +77,8 @@ func FindSlices(ctx context.Context, book *ledger.Ledger, pool *kernel.Pool, tab
 		}
 		return slices.DeleteFunc(all, func(s ledger.Series) bool { return f.Table(s.Table) == nil })
 	})
-	f.copies = &copyFinder{book: f.book, series: f.series, judge: f.judgeScan, slices: map[string][]copySlice{}, judged: map[piece.ID]job.Offer{}}
-	f.copies.outputs.book, f.copies.outputs.pool = book, pool
+	f.copies = &copyFinder{book: f.book, within: f.within, series: f.series, judge: f.judgeScan, slices: map[string][]copySlice{}, judged: map[piece.ID]job.Offer{}}
+	f.copies.outputs.book, f.copies.outputs.pool, f.copies.outputs.within = book, pool, f.within
 	go f.series()
 	return f
 }
@@ -225,7 +236,7 @@ func judgeUnits(ctx context.Context, loads []tabledb.Load, filter tabledb.Filter
 
 // published leaves out the slices that stand for nothing which the side reads, as those of other days do.
 func (f *SliceFinder) published(ctx context.Context, recipe piece.ID, eligible map[piece.Unit]int64) (found []job.Published, err error) {
-	ctx, cancel := context.WithTimeout(ctx, findSlicesWithin)
+	ctx, cancel := context.WithTimeout(ctx, f.within)
 	defer cancel()
 	all, err := ledger.SlicesOf(f.book).Of(ctx, recipe)
 	if err != nil {
