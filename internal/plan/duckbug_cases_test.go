@@ -157,6 +157,15 @@ var bugCases = map[string][]bugCase{
 		{sql: `SELECT json_merge_patch(json_object('a', id), '{"a": {"gone": null, "b": 1}}') FROM trips WHERE id = 3`, want: `{"a":{"b":1}}`},
 		{sql: `SELECT json_merge_patch('3', '{"gone": null}', '{"b": [null]}'), json_merge_patch('{"a": 1}', '2')`, want: `{"b":[null]}|2`},
 	},
+	"fields-of-missing-item": {
+		{sql: "SELECT count(list_select([{a: id}], [2])[1].a), count(list_select([{a: id}], [1])[1].a) FROM trips", want: "0|60"},
+		{sql: "SELECT list_select(list(stop ORDER BY id), [2, 99])::VARCHAR FROM trips", want: "[{'city': 1, 'gate': 1}, NULL]"},
+	},
+	"running-list-of-arrays": {
+		{sql: "SELECT len(list_distinct(list([id, 7]::INT[2]) OVER (ROWS UNBOUNDED PRECEDING))) FROM trips WHERE id < 2", want: mustRefuse + "1;2"},
+		{sql: "SELECT len(list_distinct(list([id, 7]::INT[2]) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING))) FROM trips WHERE id < 2", want: "1;2"},
+		{sql: "SELECT len(list_distinct(list([id, 7]) OVER (ROWS UNBOUNDED PRECEDING))) FROM trips WHERE id < 2", want: "1;2"},
+	},
 	"sort-after-unnest": {
 		{sql: "SELECT unnest({'a': dock, 'b': dock}), said FROM trips ORDER BY said COLLATE nocase LIMIT 1", want: mustRefuse + "Dock-A|Dock-A|2024-05-01 12:00"},
 		{sql: "SELECT unnest(stop), -id FROM trips UNION ALL SELECT 0, 0, 0 ORDER BY -id LIMIT 1", want: mustRefuse + "1|0|-59"},

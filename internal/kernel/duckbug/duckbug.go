@@ -97,7 +97,11 @@ var Known = []Bug{
 	{Name: "ilike-over-ascii", Upstream: "061dc6e576e", Remedy: Rewrite},
 	// Where json_merge_patch meets something else than an object, it copies the patch with its nulls, which are meant to remove keys.
 	{Name: "merge-patch-keeps-nulls", Upstream: "52b59b7729e", Remedy: Rewrite},
+	// Past a list's end, list_select gives a NULL struct whose fields are not NULL.
+	{Name: "fields-of-missing-item", Remedy: Rewrite},
 
+	// Over a running frame without an order, a list of arrays repeats the first.
+	{Name: "running-list-of-arrays", Remedy: Refuse},
 	// Beside an unnested struct, some terms of ORDER BY sort by another column.
 	{Name: "sort-after-unnest", Upstream: "2ad59a44b6a eb56cfe3a80", Remedy: Refuse},
 	// GROUPING SETS ((), ()) loses a row, or its DISTINCT aggregates.

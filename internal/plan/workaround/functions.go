@@ -65,6 +65,17 @@ func (q *query) patchTwice() error {
 	})
 }
 
+// clearMissingItems makes each NULL struct that list_select gives anew, with NULL in its fields.
+func (q *query) clearMissingItems() error {
+	functions := syntax.Set("list_select array_select")
+	if !q.mayCall(functions, "STRUCT") {
+		return nil
+	}
+	return q.rewrite(isCallOf(functions), func(call syntax.Node) error {
+		return call.Spell(q.ask, "list_transform(#1, lambda braid_item: CASE WHEN braid_item IS NOT NULL THEN braid_item END)", call)
+	})
+}
+
 // nameDiscreteQuantiles calls quantile by its other name, under which DuckDB heeds its ORDER BY.
 func (q *query) nameDiscreteQuantiles() error {
 	return q.rewriteCalls(syntax.Set("quantile"), []string{"x", "pos"}, func(call syntax.Node, args []syntax.Node) error {

@@ -53,6 +53,20 @@ func picksColumnsOfFullJoin(n syntax.Node) bool {
 	return n.Child("from_table").Text("type") == "JOIN" && slices.ContainsFunc(ownNodes(n), mergesKeys) && slices.ContainsFunc(ownNodes(n), picks)
 }
 
+func (q *query) refuseWindowsOfArrays() error {
+	functions := syntax.Set("list array_agg")
+	isStreamed := func(n syntax.Node) bool {
+		return functions[functionOf(n)] && n.Text("class") == "WINDOW" && n.Text("end") == "CURRENT_ROW_ROWS" && len(n.List("orders"))+len(n.List("partitions")) == 0
+	}
+	if q.tree.Any(isStreamed) && q.bound().Any(func(n syntax.Node) bool {
+		return n.Text("expression_class") == "BOUND_WINDOW" && n.Any(func(part syntax.Node) bool { return functions[boundFunctionOf(part)] }) &&
+			syntax.CountTypes(n.Child("return_type"), "ARRAY") > 0
+	}) {
+		return refuseForm("a running list of fixed-size arrays", "give its window an ORDER BY")
+	}
+	return nil
+}
+
 // refuseSortsAfterUnnest refuses the terms that DuckDB looks up among the items of a select list, and then counts as columns:
 // a name with COLLATE and, in a set operation, anything but a name or a position.
 func (q *query) refuseSortsAfterUnnest() (err error) {

@@ -45,6 +45,8 @@ var remedies = map[string]func(*query) error{
 	"rank-in-own-order":             (*query).hideRankOrders,
 	"ilike-over-ascii":              (*query).lowerPatterns,
 	"merge-patch-keeps-nulls":       (*query).patchTwice,
+	"fields-of-missing-item":        (*query).clearMissingItems,
+	"running-list-of-arrays":        (*query).refuseWindowsOfArrays,
 	"sort-after-unnest":             (*query).refuseSortsAfterUnnest,
 
 	"only-empty-grouping-sets": refusing(repeatsOnlyEmptySet, "grouping sets that are all empty", "leave out GROUP BY, and repeat the row with UNION ALL"),
