@@ -4,6 +4,7 @@ A request is a header and so many bytes, and so is its answer. A request's heade
 The first request with that number defines it, and each later one is an Arrow batch of its arguments.
 """
 
+import importlib.util
 import json
 import linecache
 import os
@@ -143,6 +144,9 @@ def serve() -> NoReturn:
         site.addsitedir(PACKAGES)
         sys.path.insert(0, FILES)
         os.chdir(FILES)
+    # pyarrow tries to import this whenever it converts a Python value, and each search for it in vain takes as long as a cheap batch.
+    if importlib.util.find_spec("dateutil") is None:
+        sys.modules["dateutil"] = None  # type: ignore[assignment]
     functions: dict[int, Function] = {}
     while header := requests.read(HEADER.size):
         number, size = HEADER.unpack(header)
