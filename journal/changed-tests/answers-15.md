@@ -1,4 +1,4 @@
-# Tests that changed with the fixes of M2356, M2361 and M2942
+# Tests that changed with the fixes of M2356, M2361, M2900 and M2942
 
 | Test | Change | Its successor |
 |---|---|---|
@@ -9,3 +9,4 @@
 | `TestAfterAKill` in the adapter, and two parts of `dbt.txtar` | They checked when a backup is put back. There are no backups, and a killed run has not touched its model | `test_staging.py` and `dbt.txtar` leave a staged table as a kill would, and check the model's rows. `TestAWriteByOthers` checks that others' rows are not lost. W3, M2231, M2422, M2425 and M2426 are unchanged |
 | `TestADbtModelFollowsItsJobWhenItsNodeDies` | It counted the jobs of the table `total` | It counts those of the staged table too, and still wants one |
 | `M2942_backup_keeps_restricted_files_outside_their_region.py` | One copy was outside the region, and the control was a second backup | Both are outside, and the backup is restored and read. It waits up to 60 s for the deletion, where it waited 15 s for one that was not expected. M4100 has the second backup |
+| `TestAWideningByValuesSeesEverySitesUnpublishedLoads`, and a line of `files.txtar` | The refusal of a change to `DOUBLE` quoted another load's exact greatest id, which is the leak of M2900 | The same refusal, with the rounded bound |

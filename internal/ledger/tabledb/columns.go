@@ -257,6 +257,8 @@ func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
 				if bound != "" && part.Type != wide.Type && !keeps(part.Type, wide.Type, bound) {
 					if strings.HasSuffix(bound, "infinity") {
 						bound = "any that may lie short of its " + bound
+					} else if numeric(part.Type) { // a load's bounds are rounded
+						bound = "one near " + bound
 					}
 					return fmt.Errorf("%w: column %q would change from %s to %s, which cannot hold all its values, such as %s; add --type '%[2]s=%[3]s' to keep its type",
 						core.ErrInvalid, s.Column, before[i].Type, after[j].Type, bound)

@@ -238,7 +238,7 @@ func TestAWideningByValuesSeesEverySitesUnpublishedLoads(t *testing.T) {
 	c := newCluster(t)
 	c.answering(c.a, c.b)
 	ok(c.try(c.ctx, c.b, row{file: "id", partition: "day=1", n: "9007199254740993", columns: numbers}))
-	c.refused(errOf(c.try(c.ctx, c.a, doubles)), "9007199254740993")
+	c.refused(errOf(c.try(c.ctx, c.a, doubles)), "such as one near 9009999999999999")
 	c.load(c.a, "both go on", "day=1")
 	c.load(c.b, "both go on too", "day=1")
 }
