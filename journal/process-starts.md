@@ -35,7 +35,7 @@ A child whose task had been paused was always ended afterwards, so each pause co
 
 ## What is left
 
-- **A task is paused by the clock, and not by its CPU time.** On starved cores a task of 50 ms lasts over two seconds, and is paused for another user's or a higher priority's. In seed 83008 two such tasks of one sort then took 32 and 31 s at a site of one node, and its siege failed.
+- **A task is paused by the clock, and not by its CPU time.** On starved cores a task of 50 ms lasts over two seconds, and is paused for another user's or a higher priority's. In seed 83008 two tasks of one sort took 32 and 31 s at a site of one node, while the median was under a second, and its siege failed. A pause is the likely cause, and no log line proves it.
   Counting CPU time would mend that, but the promise of a slot within five seconds goes by the clock. It was not tried.
-- **The lab's nodes are one session, and each client of the check is another.** Where Linux groups processes by session, the whole cluster weighs as much as one client. In seed 63001 one job's tasks took 0.01 to 0.3 s at the nodes that had joined, which have sessions of their own, and 0.05 to 9 s at the others.
+- **The lab's nodes are one session, and each client of the check is another.** Where Linux groups processes by session, the whole cluster weighs as much as one client. In seed 63001 one job's tasks took 0.01 to 0.3 s at the nodes that had joined, which the check starts outside that session, and 0.05 to 9 s at the others.
   A session for each node would make the check easier, so that was left alone.
