@@ -1111,3 +1111,29 @@ Those of `node`, `cmd/braid`, `slicer`, `lab` and `load` were not run, nor the d
 | `TestReadsFromAnotherSitesMemberAreCompressed`, `TestSevenNodesReplaceTwoVoters…` | They failed twice each, with members that found no leader. The stopped process is the nodes' own, which is the likely cause. Nothing was changed |
 | `TestATableOfManyLoadsCanBeDropped`, `TestRandomChangesEqualDuckDBs…`, `TestChangesAndCompactionsSendLittle` | They met the runner's 400 s, so they have no outcome |
 | The drop of G2 | It spent most of its time trying every spelling of a date on each partition. In the ledger's fixture it now takes 2.8 s, and took 14.0 |
+
+## Compactions, shared links, and the last runs
+
+A model that wrote none of braid's features added `--with compactions` and `--with gateways`. It also fixed M4140 and made [processes start sooner](process-starts.md), so it is not independent of those.
+It read the changes to the load path up to f58e28bd by their diffs, and found no way to lose or double a row.
+
+Each of these runs shared its four cores with builds or with another run. For some minutes of 63002 and 84002 a lab of 1,000 nodes was starting on other cores, and commands of both runs then stood still for up to 30 s, for a cause that was not proved.
+
+| Seed | Code | Run | Faults | Seconds | Result |
+|---|---|---|---|---|---|
+| 63001 | b546d408 | The default | 61 | 1,299 | **Failed:** `nothing_starves`, once. A job ran for 92 s without a fault. All 226 outputs were right, and every step was played |
+| 63002 | ddb92f0b | The default | 61 | 1,096 | Passed, with 199 outputs |
+| 83008 | e77fede8 | `--heal`, beside 84005 | 46 | 599 | **Failed:** `work_goes_on`. Two sorts outlasted a siege, so the later steps were skipped. All 154 outputs were right |
+| 84001 | b546d408, with cheaper starts | `compactions` | 27 | 415 | **Incomplete:** faults met two moves, and no other compaction. Its record showed [M4140](bugs/M4140.md), which no judge had reported |
+| 84002 | ddb92f0b | `gateways` | 24 | 539 | **Incomplete:** no link was shared. The job now sends all over one link |
+| 84003 | 7c1dec05 | `gateways`, `--faults 8` | 13 | 334 | Passed, with three blows at gateways that shared a link |
+| 84004 | 7c1dec05 | `python`, `rejects`, `compactions`, `restore` | 25 | 410 | **Failed,** since the checker had left `uv` off the path. It also showed [a false alarm of the judge](changed-tests/tester-15.md) |
+| 84005 | e77fede8 | The same, and `followers` | 26 | 490 | **Failed** for [a second false alarm](changed-tests/tester-15.md). The kept record passes the new rule |
+| 84006 | 429f3589 | `folds`, `restore`, `followers`, `rejects`, an upgrade from c29452b6 | 56 | 698 | Passed, with 18 folds and 1,106 lots |
+
+Seed 83010 was not played again, for lack of time.
+
+**The two failures on time are true, and are not mended.** In both, the jobs waited for slots at one site whose tasks took 20 to 600 times their CPU time. In 63001 a job's first map there ended 35 s after the site had found its splits, and the check then corrupted two of that site's disks.
+No task was lost. [The cores' time](process-starts.md) went into the check's own commands and into starting children.
+
+**Drops can still hold jobs for long.** In 84004 three sites dropped a lot about every eight seconds, and a `MERGE` took 102 s. It needs a moment at which every site has loaded again since its last drop, as the manual says.
