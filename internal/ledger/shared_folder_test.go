@@ -54,3 +54,21 @@ func TestAnOffersReadsDoNotGrowWithItsPartitionsLoads(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathThatTwoSitesHaveLoadedDoesNotShowASharedFolder(t *testing.T) {
+	f, appending := setUp(t), tabledb.Intent{Append: true}
+	add := func(site piece.Site, offer tabledb.Offer, beside ...int) tabledb.Load {
+		for _, n := range beside {
+			offer.Present = append(offer.Present, shipped(n).Fingerprint.Paths...)
+		}
+		return ok(f.commit(ok(f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), offer)), numbers))
+	}
+	namesake := inFolder(appending, 1, 1)
+	namesake.Sources[0].ID, namesake.Sources[0].Fingerprint.Content = piece.Name("b's"), piece.Name("b's rows")
+	add("a", inFolder(appending, 1, 1))
+	add("a", inFolder(appending, 2, 1))
+	add("b", namesake)
+	add("b", inFolder(appending, 3, 1))
+	f.same(add("a", inFolder(appending, 4, 1), 1).SharesFolder, false)
+	f.same(add("a", inFolder(appending, 5, 1), 3).SharesFolder, true)
+}
