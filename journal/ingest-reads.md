@@ -62,3 +62,30 @@ Three nodes double the cluster's share, since each split and list is stored thre
 | A job's median over its least idle time | 1.07, 1.28, 1.26 | 1.5 |
 
 So the earlier 1.6 times came from sharing four cores with the shippers. No change of this entry is shown to have moved it.
+
+## The return of a dark site
+
+A run of 100 dark seconds, with the debug log, took 7.4 s from the return to the job's end:
+
+| Seconds | What happened |
+|---|---|
+| 0 to 0.9 | The links came up |
+| 0.9 to 6.2 | **The gate gave the site 5 s of quiet,** as it does one that catches up by several commands |
+| 6.2 to 7.4 | The pin, the cut, the tasks and the answer |
+| Meanwhile, 1.9 to 3.8 | The lists of six batches were copied to a second site, eight at a time. Half an hour has 70 |
+
+**The benchmark had hidden a worse wait.** Its shippers stopped 5 s before the return. Real ones never pause, so the gate would have waited for its limit of a minute.
+A site that was only out of reach, and has loaded for a minute without 5 s of quiet, now holds no job: it has had all the time that the gate would give it. One that was down, or that also lacked the job's date, is waited for as before.
+The benchmark's shippers now go on, and the lists are copied side by side.
+
+### The third run of 30 minutes failed too
+
+It had three cores, 400 shippers and a file every 20 s. The dark half hour was steady, at 1.5 to 1.8 cores in the cluster, and the largest node grew to 680 MB. The job passed the gate within 3.6 s of the return.
+Then the site collapsed, commands failed, and the job had not ended when the run was stopped after four minutes. No answer was checked.
+
+Half of a node's CPU went into decoding the 70 batches' lists, which a site compares with only once they are published. There were two causes:
+
+- **The first change of this entry had a bug.** It added each file's folder to its batch's hashes, also where that is zero. A notice's file has a zero too, for the bytes that have yet to be read. So every notice decoded every batch of its partition.
+  No test counted a notice's reads, and one now does. The figures on 32 cores, and the run on 250 machines, had this bug.
+- **Each open command decoded each new list for itself.** They now share one reading, which outlasts a command that gives up.
+
