@@ -174,6 +174,8 @@ func (c sliced) slice(sql string, days ...int) (all []ledger.Slice) {
 		all = append(all, c.begin(sql, day)...)
 	}
 	c.await(all, ledger.Finished)
+	// A job lists slices at its nearest voter, which may be behind this one. A read by the leader has b's voter catch up.
+	c.Do("b", "policy")
 	return all
 }
 
