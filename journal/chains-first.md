@@ -6,7 +6,7 @@ Its router no longer counts the queues that it overtakes. The first change takes
 ## The problem
 
 In [the second pilot](warehouse-at-size.md#where-the-second-pilots-time-went), `stg_scans` had mapped at 42 s, but its groups were reduced from 56 to 131 s, among jobs that nothing waited for.
-The pilot's own logs were not kept, so this was traced in the simulator, which shows two causes. The first is the scheduler. During a long spell of large work, brief jobs have nine tenths of the slots, and the largest job has two thirds of them at any time.
+This was traced in the simulator, and not in the pilot's logs. It shows two causes. The first is the scheduler. During a long spell of large work, brief jobs have nine tenths of the slots, and the largest job has two thirds of them at any time.
 Rank orders only what those leave. `stg_scans` is neither brief nor the largest, since copies spare it most of its bytes.
 
 The simulator had not known of chains at all, so its predictions for `warehouse` were for a scheduler without them. It now ranks jobs as the drivers do.

@@ -1,5 +1,7 @@
 # Why the cold night had become slower
 
+**Later:** [the small jobs' time and the extra CPU were traced](first-bytes.md), and the untuned scenarios are no slower. The rest is as it was written.
+
 **Conclusion.** The extra bytes came from one planner rule, the [colocated shuffle](joining-at-home.md), which made one join send four times as much. That is mended, and [the three changes to asking](whole-night.md) are back in.
 The night is now **1.01, 1.10 and 1.05 times as fast** as at c29452b6, where the target is 1.4. **It still takes 6 to 18% more CPU, and small jobs wait 7 to 56% longer.** The last two sections have what stands in the way.
 
