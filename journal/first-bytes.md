@@ -80,9 +80,9 @@ Both commits were profiled with `perf` on 35 nodes, at scale 0.3. The 150 small 
 | Cause | For a night of 150 s and 200 jobs | Why it stays |
 |---|---|---|
 | The sites' logs while idle: their members' heartbeats, through the nodes' proxies, and the threads that those wake | A quarter of a core, so about 38 s | A slower heartbeat would make a leader's death cost more than its 1 to 2 s |
-| Each job's cuts of those logs, and the write that records them | About 0.07 s a job, so 14 s | Rule 1 needs them. One cut for all the jobs of a burst would need a new record |
+| Each job's cuts of those logs, and the write that records them | About 0.08 s a job, so 16 s | Rule 1 needs them. One cut for all the jobs of a burst would need a new record |
 
-Those explain about 50 s of the 82 to 228 s by which [the night's CPU had grown](cold-regression.md). **The rest was not measured.** It is not in the first 24 s. The suspect is asking, which is meant to spend idle cores on fewer bytes, and takes 400 CPU seconds of the simulated night.
+Those estimates explain about 55 s of the 82 to 228 s by which [the night's CPU had grown](cold-regression.md). **The rest was not measured.** It is not in the first 24 s. The suspect is asking, which is meant to spend idle cores on fewer bytes, and takes 400 CPU seconds of the simulated night.
 **None of this CPU was removed.** The largest single costs that could go are each under 2% of the small jobs' CPU: the leads' survey of the disks, the nodes' notes for a restart, and one of each job's three plans.
 
 ## What stands in the way
@@ -90,5 +90,5 @@ Those explain about 50 s of the 82 to 228 s by which [the night's CPU had grown]
 | Target | Stands at | What stands in the way, and the measurement |
 |---|---|---|
 | Small jobs' median of 4 s, and slowest of 10 s | 9.7 to 12 s, and 16 to 20 s | The median job has its splits only at 3.6 to 4.8 s, on full cores. The 150 jobs alone take 143 CPU seconds at scale 0.3, of which their tasks take 33. No order can help further. A burst would have to share its plans, cuts and maps |
-| `backlog`, 1.4 times as fast | 1.01 to 1.10, before this change | The busiest site's links are full for 89 to 93% of the night, and the placement is within 4% of the least. Filling the first 10 s could give 5%. The rest needs [fewer bytes](cold-regression.md#fewer-bytes), and each of those ways needs a new kind of stage or gains at most 5% |
+| `backlog`, 1.4 times as fast | 1.01 to 1.10, before this change | The busiest site's links are full for 89 to 93% of the night, and the simulated placement is within 4% of the least. Filling the first 10 s could give 5%. The rest needs [fewer bytes](cold-regression.md#fewer-bytes), and each of those ways needs a new kind of stage or gains at most 5% |
 | `hosting-backlog`, 1.35 times as fast | No gain was shown | It was not run again. Its bytes are text keys, most of which lie at one site, and keeping those at home needs the proof as a slice |
