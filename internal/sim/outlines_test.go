@@ -21,8 +21,14 @@ const firstOutlined = firstWildRouter / 2
 func TestChaosWithOutlines(t *testing.T) {
 	t.Parallel()
 	kinds := []uint64{0, firstCramped, firstHasty, firstRestarting, firstWildRouter, firstWildRouter + firstCramped}
+	wanted := []string{
+		"a piece went by an outline", "outlines were merged on the way", "an outline failed", "an outline was judged again", "a run was replaced after an outline",
+		"beside outlines, a committed group moved", "beside outlines, a restarted node found its work", "beside outlines, a job was taken over",
+	}
 	reached := map[string]int{}
-	for n := range *seeds / 5 {
+	// A group that asks is seldom moved, and the worlds shift with the deciders. So more seeds are played until each branch has been tested.
+	isUntested := func(what string) bool { return reached[what] == 0 && *seeds >= 1000 }
+	for n := uint64(0); n < *seeds/5 || n < 2**seeds && slices.ContainsFunc(wanted, isUntested); n++ {
 		seed, play, replay := firstOutlined+*first+n+kinds[n%uint64(len(kinds))], chaos, "'Chaos$' -seed"
 		if seed%firstCramped >= firstWildRouter {
 			play, replay = playWild, "Wild -wild-seed"
@@ -37,11 +43,8 @@ func TestChaosWithOutlines(t *testing.T) {
 			}
 		}
 	}
-	for _, what := range []string{
-		"a piece went by an outline", "outlines were merged on the way", "an outline failed", "an outline was judged again", "a run was replaced after an outline",
-		"beside outlines, a committed group moved", "beside outlines, a restarted node found its work", "beside outlines, a job was taken over",
-	} {
-		if t.Log(what, reached[what]); reached[what] == 0 && *seeds >= 1000 {
+	for _, what := range wanted {
+		if t.Log(what, reached[what]); isUntested(what) {
 			t.Errorf("no seed reached %q, so that was not tested", what)
 		}
 	}
