@@ -71,6 +71,8 @@ type tenure struct {
 	// cleared is the node that has been emptied for its combine, if any (clear.go).
 	cleared   piece.Node
 	clearedAt time.Duration
+	// everCleared has that node, and those that were tried before it.
+	everCleared []piece.Node
 }
 
 // A starvation is the refusals that a job has met since it last made something here.

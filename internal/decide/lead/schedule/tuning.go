@@ -146,6 +146,8 @@ const (
 	refusalLasts = lead.FullFor + 2*time.Second
 	// mostLapses is how often that may be doubled for a parcel: to half an hour.
 	mostLapses = 8
+	// mostCleared is how many nodes in turn are emptied for one job's combine. Each try costs the site's maps once more.
+	mostCleared = 3
 	// evictEvery lets nodes say what one eviction has freed, before the next.
 	evictEvery = time.Second
 	// idleAfter is the least time without progress after which a reservation lapses: several
