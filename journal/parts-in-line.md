@@ -1,7 +1,7 @@
 # Slices' parts in line, and a range's tasks beside them
 
 **Conclusion.** A family's slices now share their bounds, a job cuts along those, and the tasks of a range run on the node that has its parts.
-On 14 real nodes a warm night fetched 40% less inside its sites, and took 15% less CPU. The second pilot, simulated, fetches half as much. The kernel's cost for each row is nearly unchanged, and is what binds next.
+On 14 real nodes and three seeds, a warm night fetched 23 to 40% less inside its sites. It took 11 and 15% less CPU on two seeds, and 9% more on the third, where more parts were packed. The second pilot, simulated, fetches half as much. The kernel's cost for each row is nearly unchanged, and is what binds next.
 
 ## The problem
 
@@ -53,6 +53,18 @@ Five jobs then ran at once: two rollups, a staging table, a rollup of that, and 
 
 About 680 MB of what is left is the outputs' second copies inside each site, which must be fetched. A batch here has the rows of two or three ranges, so maps gained little. In the pilot a range has nine batches.
 
+**Inputs that it was not tuned to.** Two more seeds had keys that begin with their site's name, and sites whose loads rise and fall at different hours. "After" also has the day's other changes to homes and links. Each cell is one run, and every output was right.
+
+| Before; after | MB fetched | CPU s of nodes | Of tasks | The night, s | MB sent between sites |
+|---|---|---|---|---|---|
+| Seed 9044 | 4,584; 2,867 | 49.1; 41.4 | 111.7; 102.1 | 55.8; 50.3 | 86; 156 |
+| Seed 7310 | 3,096; 2,378 | 42.6; 39.7 | 87.9; **102.0** | 46.4; **50.4** | 247; 80 |
+
+**Seed 7310 was slower.** Its earlier run packed 195 of 251 parts and sent three times the bytes, where the later one packed 264 of 272. That costs CPU, and these three cores bound.
+On seed 9044 the bytes went the other way. I did not trace what made the router choose differently, so it may be these changes, the others, or chance.
+
+One night of `warehouse --form small` (seed 4061) had all 81 outputs right with every change. Tests and a compiler shared its cores, so its times say nothing.
+
 **Each by itself.**
 
 | Change | Measured | Before | After |
@@ -85,7 +97,7 @@ In the pilot `gateways` fetched 29 GB of maps that had 17.5, which is what the s
 - **The tasks' profile is flat.** After the change, tasks had 71% of the night's CPU. Of that, zstd has about 13%, page faults 7%, sorting 5% and gathering 4%, and no other function over 4%.
   What is left is the number of passes. In the pilot a staging table's home took 250 s for what its twin did in 149, since the home maps, combines, reduces and packs. One task from slices to part would spare the difference, and is a redesign of rule 4's labels.
 - **Ranges are drawn to nodes, and not dealt.** With three ranges of a table for each node, as on 250 machines, some nodes get none and some eight. Their tasks then wait and go elsewhere. That was not measured.
-- **Keys that follow the sites' time zones** make each slice fine in other places, so fewer of its parts begin at the same keys. The real run had no such keys.
+- **Keys that follow the sites' time zones** make each slice fine in other places, so fewer of its parts begin at the same keys. Unpacking still fetched only 20 and 35% of its input there, against 42 and 59% before.
 - **A small map is unchanged,** at 6.9 ms on quiet cores. DuckDB's binder and optimizer have 45% of it and its parser 15%, and the trial of the tight codec 9%. A prepared statement cannot be kept, since each names its files.
   In a night of `warehouse --form small`, all tasks took 19 of the 91 CPU seconds, so this is not what binds one machine.
 - **`large-splits` was not worked on,** and stays at [2.7 to 3.0 times DuckDB's CPU](sliced-pieces.md#what-is-left). Nor was the rollup's target of 800 ns a row.
