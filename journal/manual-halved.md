@@ -27,7 +27,7 @@ Each fix had added a sentence, and most of those sentences stated a heuristic's 
 | `lab` and `scenario` | [bench/lab.md](../bench/lab.md) and [bench/scenario.md](../bench/scenario.md), unchanged |
 | `scale`, the costs of writes, the forecast's error, the history of formats, rare waits | [Runs at scale](runs-at-scale.md), [segments](segments.md), [the forecast](night-forecast.md), [formats](formats.md) and [rough edges](rough-edges.md) |
 
-So not all of the cut is a deletion: about 10,000 words moved to other pages of the repository, and about 9,000 to comments.
+The manual now has about 28,000 words in 42 pages. Not all of the cut is a deletion: about 10,000 words moved to other pages of the repository, and about 9,000 to comments.
 
 Some rare cases are now only in the code and its messages, such as the order of a node's reasons to stand aside. The old pages are in the history, and reproductions in `check/bugs` still quote their sentences.
 
@@ -40,6 +40,8 @@ Some rare cases are now only in the code and its messages, such as the order of 
   Kafka Connect and Flink were not run.
 - The default rules on the page about waiting were tried on two real sites, with 21 queries whose outcomes were written down first. All waited or ran as predicted.
   Their author also knew the old page, and one rule that was needed, that a bound far ahead counts as none, was then added to the new one.
+- In a fresh clone of d1c5a0c0, on one core, `make demo` gave four right answers. So did `braid demo` from a copy of that binary alone, with the clone moved away and an empty environment.
+- `make test` in that clone did not get past `go vet`, because files of the shared build cache were deleted while it ran. There was no time to repeat it on one core.
 
 No new user has tried the new page on waiting, so that it is easier to predict from is our own judgement.
 
