@@ -260,5 +260,6 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Fourteen places where two documents disagreed](documents-that-disagreed.md): fourteen places, and what braid does in each
 - [Dynamic filters](dynamic-filters.md): a small stage reports its values, and the job is planned again with them; left joins that wait
 - [Joining at home](joining-at-home.md): only the keys are shuffled, to find the strays; what a held-back third showed; designs for cached proofs and unique keys
+- [Braid against Trino, with enough cores](trino.md): TPC-H on 32 quiet cores, query by query
 - [Rejected lines](rejected-lines.md): stored as hidden rows; a bad file holds only its partition; batches that come twice
 - [Real logs that were refused](real-logs.md): Azure, NaN, Avro unions, untidy CSV, wide rows; which clients repeat a request

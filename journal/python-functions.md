@@ -74,6 +74,23 @@ And in these runs each batch cost about 400 µs more than the baseline's, starts
 
 The environment with the 500 MB table had 636 MB. Building it and copying it to three sites over 400 Mbps took 36 and 51 s. The first job then spent 25 and 36 s of CPU, over the three nodes, mostly to unpack it.
 
+## A second try at the CPU
+
+The target is still missed. One waste was found: whenever a handler gives pyarrow a Python number, that tries to import `dateutil`, and searches the environment for it in vain. That took 85 of a conversion's 101 µs. The runner now marks it as missing once.
+
+These are from `bench/scored.py --rows 20000000 --seed 7`, two rounds of each build, the new one first, on four cores of a busy machine. Every count of suspects was right. The one process does not have that mark, and is quicker here than in the table above.
+
+| Function | CPU before | CPU after | Ratio before | Ratio after |
+|---|---|---|---|---|
+| Two calls of `pyarrow.compute` | 9.7 and 9.5 s | 7.4 and 7.3 s | 3.9 and 3.7 | **3.1 and 3.0** |
+| Logistic regression | 14.3 and 16.0 s | 14.7 and 14.2 s | 2.1 and 2.3 | **2.2 and 2.1** |
+
+The rest is the change of process for every 2,048 rows. In a loop of its own, Python reads a batch and writes its answer in 19 µs, and runs that function in about 100. In turns with the kernel it took 230 to 300 µs, and the kernel 200.
+Cold caches are the likely cause, but no counter was read. Blocking pipes changed nothing again, and nor did keeping both processes on one core.
+
+So only larger batches can help. A design that needs no table function: one scalar function hands rows to a buffer and returns their numbers, a positional join holds the rows back, and a second function looks up their values.
+It was not built, since it changes the planner and keeps a whole task's values in memory. The imports for each process were left too, since sharing an interpreter between jobs would let one job see another's rows.
+
 ## Not done
 
 - **Larger batches.** They would spread both the 190 µs and a model's own cost for each call, which is most of scikit-learn's at 2,048 rows. A scalar function cannot see ahead, so this needs a table function that reads the rest of the query.

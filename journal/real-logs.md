@@ -16,6 +16,9 @@ Logs were recreated as common services write them, and none of those below loade
 | Texts of 300 kB | Row groups of 32 MB | See below |
 | `04/01/2027`, `1.250,5` | Still text, but the load says so. `--number-format` reads such numbers | `1,250` has two meanings, and a refusal would stop tables that want the text |
 
+A later run of 120 variations of a CSV file and a JSON log found no changed value and no lost row. Ten were refused with their line and cause: titles, totals, a row of units, two headers, fences, a zero byte, a comment and a stray comma in JSON.
+Dates in a local order and numbers with local marks become text, with a note that names the flag. A price with a currency sign, or one `n/a` in a first load, makes its column text, which only the list of new columns shows.
+
 ## Wide rows
 
 A row group had 63,488 rows, and DuckDB holds one in memory, so 900 MB of such texts failed in a slot of 2 GiB. A conversion now starts again with groups that are cut by bytes, once 4 MB of rows have averaged over 4 kB.
