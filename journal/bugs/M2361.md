@@ -30,4 +30,4 @@ An incremental model or a snapshot begins as a copy of the table. A change betwe
 
 ## The test
 
-`check/bugs/M2361_rows_that_a_post_hook_rejects_are_read.py` and `tests/test_staging.py` in the adapter show the bug without the fix.
+`check/bugs/M2361_rows_that_a_post_hook_rejects_are_read.py` shows the bug without the fix. `tests/test_staging.py` in the adapter has views and snapshots too.
