@@ -65,3 +65,9 @@ and only while no other job has scratch or a task at the site. A task beside the
 
 An independent tester ran three aggregations at once on four real nodes at three sites, with 45 to 150 MB free on each, evenly and unevenly. All 15 jobs finished with the right answer, and on a single node one that was too large failed as such within 40 s.
 With 30 MB free on each of the four, one job alone neither finished nor failed in three and a half minutes, and at times said that the disks were full; the previous release did the same (probably [M491](M491.md), since fixed).
+
+## A cleared node that is not empty
+
+At dae8b4d8, seed 4000051184 with no margin failed `TestJobsThatEachFitAloneAllFinish`. It failed with [the small jobs' new order](../first-bytes.md) undone too; the commit that had shifted its world was not sought.
+A combine needed 5,042,100 bytes. The cleared node had room for 5,054,766, but held 60,600 of the job's own, probably a file that it had carried as a gateway. The two other nodes had room as well, and a job cleared only one.
+It now tries up to three in turn. A job that fits on none may so map twice more at that site before it fails.
