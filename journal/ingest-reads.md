@@ -35,7 +35,7 @@ A repeat of a whole partition and a replacement still decode all its lists, and 
 
 Two options were rejected. A small load's list of splits could lie in its record, but that adds a stored field and grows the ledger. The lead could list all owners first, but it is the machine that was overloaded.
 
-With these changes and those to the connections, [the run on 250 machines](warehouse-at-size-again.md) was repeated. It does not tell the two apart.
+With these changes and those to the connections, the day of [the run on 250 machines](warehouse-at-size-again.md) passed. It does not tell the two apart.
 
 **What a load still asks.** A trace of 236 loads gave some 15 reads of the ledger and 35 of the site's log for each, and five more of the ledger for the lead's sweep. None grows with the table. Four of the 15 only check the table's name.
 
@@ -89,3 +89,38 @@ Half of a node's CPU went into decoding the 70 batches' lists, which a site comp
   No test counted a notice's reads, and one now does. The figures on 32 cores, and the run on 250 machines, had this bug.
 - **Each open command decoded each new list for itself.** They now share one reading, which outlasts a command that gives up.
 
+### After those fixes
+
+There was no time for a fourth run of 30 minutes, so **that target is still not shown to be met.** These had 400 shippers on three cores, at f58e28bd, and exact answers:
+
+| Dark | Files | Failed commands | A load's median and slowest 1%, s | From the return to the job's end, s | The largest node |
+|---|---|---|---|---|---|
+| 720 s, a file every 20 s | 15,797 | None | 0.14 and 4.8 | **5.2** | 409 MB |
+| 45 s, a file every 14 s | 1,998 | None | 0.27 and 3.3 | 19.3 | 184 MB |
+
+The second site had loaded for less than a minute, so the gate gave it the rest of one. That follows from the rule, and misses the target for a site whose shippers have just begun.
+
+**The first run does not test the fixes of the collapse, since that site did not publish in the 70 s after its return.** Both of the publisher's rounds ended with "the ledger did not answer". Loads and jobs went on, by the site's log.
+The cause was not found. The ledger's steward was at that site shortly before the cut, and had just added a second member there. The run of 45 s published within 6 s, and the earlier build published after its 30 minutes. That build lacked [the limits on handshakes](handshake-storm.md).
+A stall like this would keep the site's seals from the other sites, and refuse barriers. `BRAID_LOG=debug run.py dark --seconds 720` is where to begin.
+
+## Attached files
+
+**A job on one hour among a million files would still miss its 2 CPU seconds,** for the [three reasons](ingest-at-its-limits.md#attached-files) that were known. Removing them changes what a listing records and what the gate sees, which was too much for the time left.
+A million cannot be tried either: attaching 24,000 small Parquet files had not ended after 1,140 CPU seconds in DuckDB. That is at least 47 ms for each, or 13 hours for a million.
+
+A change that was tried lowers the cost of each listed file. It hashes a file's id once, where a listing did so at every step, and opens each name through its own directory.
+In one run of `run.py attached --totals 4000`, the node's CPU for the job fell from 0.38 to 0.23 s, and all CPU from 0.94 to 0.71 s. The second build also had that hour's other changes, among them quicker starts of processes.
+It was not applied, since the tests of `run/attach` did not finish in time. Those of `source/origin` passed.
+
+## A scan after small loads
+
+`run.py grow` used to compare two different queries, and only the first run of each. It now runs one query three times on each table. This is one run on one core, with 2,500 loads in batches, and no fold:
+
+| Table | Seconds | CPU seconds |
+|---|---|---|
+| One large load | 0.30, 0.26, 0.28 | 0.16, 0.11, 0.12 |
+| The small loads | 0.38, 0.35, 0.41 | 0.17, 0.21, 0.17 |
+
+That is 1.3 times the time and 1.4 times the CPU. The scan straight after the loads took 1.2 s and 1.0 CPU s, probably for the loads that were not merged yet.
+At this size a job's fixed costs are most of the time, so **it says little of a million loads, which were not measured.** Those would take over four hours at one node.
