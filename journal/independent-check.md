@@ -1117,7 +1117,7 @@ Those of `node`, `cmd/braid`, `slicer`, `lab` and `load` were not run, nor the d
 A model that wrote none of braid's features added `--with compactions` and `--with gateways`. It also fixed M4140 and made [processes start sooner](process-starts.md), so it is not independent of those.
 It read the changes to the load path up to f58e28bd by their diffs, and found no way to lose or double a row.
 
-Each of these runs shared its four cores with builds or with another run. For some minutes of 63002 and 84002 a lab of 1,000 nodes was starting on other cores, and commands of both runs then stood still for up to 30 s, for a cause that was not proved.
+Each of these runs but 84007 shared its four cores with builds, tests or another run. For some minutes of 63002 and 84002 a lab of 1,000 nodes was starting on other cores, and commands of both runs then stood still for up to 30 s, for a cause that was not proved.
 
 | Seed | Code | Run | Faults | Seconds | Result |
 |---|---|---|---|---|---|
@@ -1130,8 +1130,9 @@ Each of these runs shared its four cores with builds or with another run. For so
 | 84004 | 7c1dec05 | `python`, `rejects`, `compactions`, `restore` | 25 | 410 | **Failed,** since the checker had left `uv` off the path. It also showed [a false alarm of the judge](changed-tests/tester-15.md) |
 | 84005 | e77fede8 | The same, and `followers` | 26 | 490 | **Failed** for [a second false alarm](changed-tests/tester-15.md). The kept record passes the new rule |
 | 84006 | 429f3589 | `folds`, `restore`, `followers`, `rejects`, an upgrade from c29452b6 | 56 | 698 | Passed, with 18 folds and 1,106 lots |
+| 84007 | 429f3589 | `python`, `gateways`, `--faults 4` | 12 | 288 | Passed, with four blows at gateways that shared a link |
 
-Seed 83010 was not played again, for lack of time.
+Seed 83010 was not played again, for lack of time. No run had both `folds` and `compactions`, and none has the fixes after 429f3589.
 
 **The two failures on time are true, and are not mended.** In both, the jobs waited for slots at one site whose tasks took 20 to 600 times their CPU time. In 63001 a job's first map there ended 35 s after the site had found its splits, and the check then corrupted two of that site's disks.
 No task was lost. [The cores' time](process-starts.md) went into the check's own commands and into starting children.

@@ -19,10 +19,11 @@ Such jobs are now counted: there must be no fewer than the confirmed commands, a
 
 | Page | Verdict |
 |---|---|
-| [cold-15.md](cold-15.md) | Stricter, by the diff. The old test stays as it was, and the new one shows that it fails without its rule |
-| [ingest-15.md](ingest-15.md) | As strict, by the diff. Neither test sets `Offer.shared`, so they do not reach the new rule for a folder that two sites see |
-| [answers-15.md](answers-15.md) | The Go tests and the two reproductions are as the page says, by the diff. The adapter's tests were not read. `secondDayOfASnapshot` follows a narrower promise, since a new table's second snapshot now needs a flag. M2942's 60 s only bound a wait for a deletion |
+| [cold-15.md](cold-15.md) | The test of placement by room is stricter: the old one stays as it was, and the new one shows that it fails without its rule. `TestChaosWithOutlines` checks the same seeds and more. **Its demand on coverage is weaker,** since a branch may now be ten times as rare and pass |
+| [ingest-15.md](ingest-15.md) | As strict, by the diff. Neither test sets `Offer.shared`, so its author added one that does |
+| [answers-15.md](answers-15.md) | The Go tests and the two reproductions are as the page says, by the diff. The adapter's tests of backups went with the backups, and their successors demand the old rows after a failed hook and after a kill. As before, a kill is only imitated. `secondDayOfASnapshot` follows a narrower promise, since a new table's second snapshot now needs a flag. M2942's 60 s only bound a wait for a deletion |
 | The tests of the finds on 250 machines, not listed | The three are new, and each fails without its rule, by reading. That of the search for slices checks only the time's formula, and no job meets a slow voter |
-| `TestAWideningByValuesSeesEverySitesUnpublishedLoads`, not listed | It still demands the refusal, whose words now have a rounded bound |
+| The fixture of the tests of slices, not listed | It only gains a read, by which site b's voter catches up |
+| `TestAWideningByValuesSeesEverySitesUnpublishedLoads` | It still demands the refusal, whose words now have a rounded bound |
 
 Other models read this page's three changes by their diffs, and found them as strict. The count of environments assumes a run that is shorter than the policy's `history`.
