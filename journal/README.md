@@ -88,7 +88,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [A cold night on 71 machines](cold-night-at-size.md): where the time goes; 3.6 times the limit at real rates, by a head of tiny maps and a tail of large combines, and 1.26 times when links bind
-- [Where the time goes in `warehouse`](warehouse-where-the-time-goes.md): 108 s when cold and 57 with copies; machines mostly wait for one chain of jobs
+- [Where the time goes in `warehouse`](warehouse-where-the-time-goes.md): 118 to 146 s when cold and 23 to 31 with copies; machines mostly wait for one chain of jobs
 - [A shorter chain in the warm night](warm-night.md): rounds of consensus, tiny sends behind large ones and two wrong guesses of the planner; why no job begins on unpublished input
 - [`warehouse` on separate machines](warehouse-at-size.md): two nights on 30 machines and where their time went; a day that failed on 250
 - [`warehouse` on 250 machines, again](warehouse-at-size-again.md): the same day after the fixes, with a cold night beside it

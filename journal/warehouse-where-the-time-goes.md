@@ -335,3 +335,55 @@ Seed 7344, `--form small --scale 0.1 --lesser 2 --new 0 --earlier 16 --mode copi
 From night 7 to 15 the heap grew by 215 MB, or 1.5 MB a node and night. 70 MB are the workers' cache of small map outputs, which has a limit. 63 MB are the nodes' mirrors of the tables' loads, with their indexes.
 Those last as long as the loads do, and this run is over in 15 minutes, long before any retention ends. The goroutines mostly read idle connections. Resident memory is twice the heap, as Go's collector has it.
 I found no leak, but **the curve has not been seen to level off,** and night 30 was not reached. Half of the heap is zstd's encoders and decoders.
+
+## Three more fresh seeds: 864f4894
+
+**With copies these nights were 4.7, 5.1 and 4.3 times as fast as c29452b6's cold ones. The target of 6 is missed.** The runs had the full form, `--earlier 1` and 32 cores, one each, and all their outputs were right.
+**They were not in turns.** For lack of time, the three cold runs and one cold run of 864f4894 shared the machine, between the first run with copies and the second. Each run with copies had it alone.
+That favours the copies a little. Cold nights wait for their links, and these lie near the 107 to 143 s of earlier ones that ran alone. The first's last seal was late, without which its ratio would be about 4.5.
+The cold runs' loads and midday queries were slowed, and cannot be compared.
+
+| Seed | Cold, s; its last seal | With copies, s; its last seal | Ratio | MB at night, cold; copies | MB in 24 hours | On the slowest link | `stg_scans` ended, s | Loads' and midday's slowest 1%, s |
+|---|---|---|---|---|---|---|---|---|
+| 656896 | 146.3; 7.1 | 31.3; 2.6 | **4.7** | 587; 123 | 630; 1,281: **2.03** | 8.6; 9.9: 1.1 | 24 | 2.1; 3.5 |
+| 189723 | 117.5; 2.3 | 23.0; 2.1 | **5.1** | 580; 80 | 622; 1,310: **2.11** | 5.6; 10.6: 1.9 | 16 | 1.3; 2.3 |
+| 393570, with debug logs | 120.2; 4.2 | 28.1; 2.6 | **4.3** | 586; 99 | 630; 1,265: **2.01** | 6.8; 2.4: 0.4 | 20 | 1.9; 3.2 |
+
+The 24 hours just miss their target of 2, and the slowest link meets its 2.5. These are other seeds than the last three, and have everyone's changes, so they do not show any one change's gain.
+On the first seed our own cold night took 88.5 s and 530 MB. So copies are **2.8 times** as fast as that, for a target of 4. Default settings (last 2.5 times) and 100% new work were not timed.
+
+| Time and limits, on seed 393570 | |
+| --- | --- |
+| **The run,** with 65 jobs on 18 nodes, s | 28.1 |
+| CPU of tasks and nodes, s; that over the 32 cores, which is the limit | 253.8; 7.9 |
+| **The run over that limit** | 3.6 |
+| Pieces, parts and probes between sites, MB | 79.6 |
+| Sending from hamburg to osaka: s; MB | 14.6; 6.1 |
+
+| Seconds until nodes had ended their last task | Half | 90% | The last | Which was | Tasks | CPU s | MB sent |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Map | 26.8 | 27.6 | 27.6 | chicago/0 | 730 | 39.5 | 0.0 |
+| Combine | 27.1 | 27.6 | 27.6 | chicago/2 | 743 | 13.9 | 0.0 |
+| Transfer between sites | 27.4 | 27.8 | 27.8 | chicago/1 | 3,420 | 0.0 | 54.6 |
+| Reduce | 27.3 | 27.4 | 27.7 | hamburg/4 | 558 | 12.8 | 0.0 |
+| Second copy | 25.3 | 27.8 | 27.8 | hamburg/4 | 2,342 | 43.7 | 12.7 |
+| Publish | 25.7 | 28.1 | 28.1 | chicago/0 | 883 | 0.0 | 0.0 |
+
+| Requests | Count | Median, s | 99th percentile, s |
+| --- | --- | --- | --- |
+| A job, from its first driver to its publishing | 65 | 8.834 | 23.289 |
+| A call to the ledger | 22,832 | 0.002 | 0.424 |
+
+| Share of the time | The first 25.3 s | The last 2.8 s |
+| --- | --- | --- |
+| Cores: in tasks | 13.5% | 4.8% |
+| Cores: in nodes, which send, fetch, hash and decide | 17.4% | 8.3% |
+| Cores: in all else | 7.7% | 4.4% |
+| Cores: withheld by the host, or waiting for a disk | 3.8% | 5.4% |
+| Cores: idle | 57.6% | 77.0% |
+| Slots: idle, with no work ready at the site | 84.6% | 90.7% |
+| Links: nothing to send | 71.0% | 99.6% |
+| Links: sending at the pace | 27.4% | 0.4% |
+
+**Why the last were last.** The chain behind `stg_scans` ended all three nights, 7 or 8 s after its head. The head still ends at 16 to 24 s for 4 to 8 MB, so keeping brief jobs behind it did not cure that, and **its cause is not known.**
+`gateways` and `mart_wrong_amounts` ended 0 to 3 s before the chain on the last two seeds, so a target of 6 needs those shortened too.
