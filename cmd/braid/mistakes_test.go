@@ -167,7 +167,7 @@ var mistakes = map[string]func(o operator){
 		o.says("load shifted ./in", "^loaded 200 rows")
 		o.Must(os.RemoveAll(o.dir + "/in/day=2024-03-02"))
 		o.write("in/day=2024-03-03/b.csv", numbers(201, 301))
-		o.says("load shifted ./in/day=2024-03-03", "has gone from its folder")
+		o.says("load shifted ./in/day=2024-03-03", "has rows in common with a file that site c loaded into day=2024-03-02")
 		o.says(o.says("load shifted ./in", "`braid (drop [^`]*)`"), "^dropped")
 		o.says("load shifted ./in", "^loaded 101 rows")
 		o.answer("SELECT count(*) FROM shifted", "201")
@@ -176,7 +176,12 @@ var mistakes = map[string]func(o operator){
 		for date := 1; date <= 3; date++ {
 			for table, flags := range map[string]string{"kept": "", "swapped": "--replace", "cleaned": ""} {
 				o.write(fmt.Sprintf("%s/day=2024-03-0%d/stock.csv", table, date), numbers(1, 100+date))
-				o.says(fmt.Sprintf("load %s ./%[1]s/day=2024-03-0%d %s", table, date, flags), "^loaded 10. rows")
+				load := fmt.Sprintf("load %s ./%[1]s/day=2024-03-0%d %s", table, date, flags)
+				if date == 2 && flags == "" { // only then does it look like a file that was copied to the wrong day
+					o.says(load, "as a daily snapshot's are: add --append")
+					load += "--append"
+				}
+				o.says(load, "^loaded 10. rows")
 			}
 			o.Must(os.Remove(fmt.Sprintf("%s/cleaned/day=2024-03-0%d/stock.csv", o.dir, date)))
 		}

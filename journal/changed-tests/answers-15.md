@@ -10,3 +10,10 @@
 | `TestADbtModelFollowsItsJobWhenItsNodeDies` | It counted the jobs of the table `total` | It counts those of the staged table too, and still wants one |
 | `M2942_backup_keeps_restricted_files_outside_their_region.py` | One copy was outside the region, and the control was a second backup | Both are outside, and the backup is restored and read. It waits up to 60 s for the deletion, where it waited 15 s for one that was not expected. M4100 has the second backup |
 | `TestAWideningByValuesSeesEverySitesUnpublishedLoads`, and a line of `files.txtar` | The refusal of a change to `DOUBLE` quoted another load's exact greatest id, which is the leak of M2900 | The same refusal, with the rounded bound |
+
+## `TestOrdinaryMistakesGiveNoWrongAnswer`
+
+The whole CI run found two cases that M2356's rule had outdated. **No second reader has seen this change.**
+
+- A file that is moved to another day and changed is still refused, with a remedy that the test follows. Only the message differs, since the new rule speaks first.
+- A new table of daily snapshots used to load with no flag. The test now demands one refusal on the second day, which names `--append`, and no flag on the third. That is a narrower promise, and the changelog has the step.
