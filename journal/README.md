@@ -91,6 +91,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Where the time goes in `warehouse`](warehouse-where-the-time-goes.md): 118 to 146 s when cold and 23 to 31 with copies; machines mostly wait for one chain of jobs
 - [A shorter chain in the warm night](warm-night.md): rounds of consensus, tiny sends behind large ones and two wrong guesses of the planner; why no job begins on unpublished input
 - [`warehouse` on separate machines](warehouse-at-size.md): two nights on 30 machines and where their time went; a day that failed on 250
+- [The ledger after a long cut](ledger-after-a-long-cut.md): a site that returns waits a minute for its own member; open
 - [`warehouse` on 250 machines, again](warehouse-at-size-again.md): the same day after the fixes, with a cold night beside it
 - [The storm of handshakes](handshake-storm.md): why a slow lead was dialled all the more, and the bound on that; 600 nodes with 1,000 shippers on five cores
 - [The night of 1 TB](terabyte-night.md): all answers right on 100 machines, in half the time and under half the CPU; fast links are still under half full

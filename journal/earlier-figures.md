@@ -238,3 +238,81 @@ Those are medians of [three runs](night-against-571efa79.md#windows). The second
 | The 5 TB exchange at full size, **simulated** (`bench/reference.py exchange`, `8241ddb`) | 0.51, 0.74 and 0.81 times the ideal | [predictor.md](predictor.md) |
 | The 60 TB night, **simulated** (`bench/reference.py night`, `8241ddb`) | 1.7 hours for seed 2. Seeds 1 and 3 **did not finish** at full size; with a twentieth of the data the three give 2.1 to 2.6 hours, multiplied back | [predictor.md](predictor.md) |
 | The predictor against real runs (`2c3af94`) | within 20% for 40 of 43, the 1,000 nodes among them; up to **32%** too hopeful for the rest | [predictor.md](predictor.md) |
+
+## The manual's figures of fb63f76d and before
+
+That commit is not in this history. Unless a section says otherwise, the machine had 32 cores, and three numbers are three seeds. [The journal of those runs](days-and-rivals.md) has each one.
+
+### A night of new jobs
+
+In `backlog`, 200 jobs wait at the start, link rates swing fourfold, and nodes fail. The input is 0.9 GB, and the seeds are 910201 to 910203.
+The three pipelines are model-written for these very jobs. They know every link's future rate, meet no faults, and neither encrypt nor checksum. They cannot run `days`.
+
+    bench/run backlog --seed N --scale 0.5
+    bench/rivals/run all backlog --seed N --scale 0.5
+
+| Engine | Seconds | Its time over braid's | Small jobs' median, s | CPU seconds |
+|---|---|---|---|---|
+| Braid | 39, 69, 69 | | **9.9, 18.0, 7.8** (target 5) | 525, 583, 517 |
+| Braid at `571efa79` | 45, 66, 73 | **1.17, 0.96, 1.07** (target 1.3) | 18.5, 14.1, 10.4 | 733, 705, 628 |
+| Braid's first version, `74c7249`* | 106, 184, 169 | 2.7, 2.7, 2.5 | 18.4, 20.8, 19.1 | 751, 843, 776 |
+| Copy the needed columns to one site, with relays (`haul-relay`)* | 191, 199, 201 | 4.9, 2.9, 2.9 | 54, 76, 38 | 269, 245, 189 |
+| Merge partial results at one site, with relays (`one-relay`)* | 94, 130, 105 | 2.4, 1.9, 1.5 | 5.3, 5.0, 4.3 | 214, 224, 181 |
+| A fixed plan of braid's design, tuned to these jobs (`all`) | 47, 72, 72 | **1.22, 1.05, 1.05** (target 1.6) | 2.7, 3.3, 5.1 | 181, 176, 160 |
+
+At scale 2, `8134589f` took 139, 205 and 155 s where `c29452b6` took 140, 226 and 163, [in turns](cold-regression.md). That is **1.01, 1.10 and 1.05** times as fast, against a target of 1.4.
+It used 6 to 18% more CPU time, and its small jobs' median was **12 to 14 s,** against 9 to 12.
+
+In the table braid about ties with the best pipeline, on three times its CPU time, and its small jobs wait longer.
+The engines marked * shared the machine with each other, which may have slowed them. The others ran alone, in turns.
+The two older commits' CPU meter reads 4 to 37% too low. The targets were set for scale 2, where [earlier runs](earlier-figures.md#backlog-at-scale-2-and-hosting-backlog) missed them too.
+
+### Single jobs against ClickHouse
+
+ClickHouse 18.16, which is Debian's build and is old, has a server at each site, Distributed tables, and queries written for each job. It merges at one site, so one slow link sets its time.
+No such queries exist for `backlog` or `days`. The seeds are those of `backlog`, and both engines shared the machine with other runs.
+
+    bench/rivals/run clickhouse common-keys --seed N --scale 0.2 --speed 0.25
+    bench/rivals/run clickhouse joins --seed N --scale 0.5 --speed 0.25
+
+| Workload | ClickHouse, s | Braid, s | Its time over braid's | ClickHouse's CPU seconds | Braid's |
+|---|---|---|---|---|---|
+| One large rollup | 167, 290, 213 | 26, 27, 27 | 6.4, 10.6, 7.8 | 40, 38, 39 | 201, 204, 173 |
+| Four large joins | 65, 144, 86 | 10.4, 9.3, 8.9 | 6.2, 15.5, 9.7 | 40, 38, 32 | 83, 78, 70 |
+
+### Small jobs on an idle cluster
+
+`bench/trips.py --seed N` submits a job at each of seven sites that are 200 ms apart. It gives the median over the sites, and includes the client's own time.
+These are medians of seeds 910301 to 910303 at `a85d6d57`, on six cores. No seed differed from them by over 0.04 s.
+
+| Seconds | `braid submit --wait` | `braid sql` | psql | `CREATE TABLE` in `braid sql` |
+|---|---|---|---|---|
+| A small rollup | 0.89 | 0.98 | **1.09** | 0.90 |
+| Its top 20 rows | 0.89 | 0.98 | 0.90 | 0.89 |
+| A join with a small table | 0.89 | 0.98 | 0.91 | 0.89 |
+| Target | 1.0 | 1.0 | 1.0 | 1.3 |
+
+### Measured at earlier commits
+
+These have not been measured again. Each link leads to the runs, with their method and their machine, which was often a few busy cores.
+
+| What | Command | Result | Target |
+|---|---|---|---|
+| [Spark stretched over the sites](earlier-figures.md#against-spark), one run each | `bench/spark/run` | 8.9 times braid's time for a night, and 13.6 for a rollup | 5 |
+| [Braid with one reducing site](earlier-figures.md#against-one-reducing-site) | `bench/run common-keys --placement single` | 5.8 to 12.1 times braid's time | |
+| [Copying to one site on fast links](rivals.md), on eight cores | `bench/rivals/run haul backlog --speed 40` | 0.59 of braid's time | |
+| [A night's CPU time on fast links](night-against-571efa79.md) | `bench/run night --speed 40` | **4.8 to 5.4** times plain DuckDB's | 2.5 |
+| [Its small jobs, while nodes fail](night-against-571efa79.md) | `bench/waits.py` | a median of 1.1 to 1.7 s, and a 95th percentile of 2.6 to **12.5 s** | 4 s and 10 s |
+| [CPU time on large splits](kernel-cpu.md) | `bench/cpu.py large-splits` | **2.9 to 3.8** times plain DuckDB's | 1.3 |
+| [CPU time on TPC-H](kernel-cpu.md) | `bench/cpu.py tpch` | **2.7** times plain DuckDB's, and **5** for the worst query | 2 and 4 |
+| [Loading text](parsing-once.md) | `bench/loads.py large` | **36 to 51** MB of CSV in a CPU second, or **65 to 92** of JSON | 100 |
+| [Ten rows of a finished table](direct-reads.md) | `bench/reads.py` | 0.47 to **0.60 s** | 0.5 s |
+| [A link that loses 0.5% of its packets](earlier-figures.md#bad-links-fast-links-and-many-sites) | `bench/cliffs/bad_links.py` | 91% of its rate in the median second, and **74%** over the job | 85% |
+| [A link with a round trip of 600 ms](earlier-figures.md#bad-links-fast-links-and-many-sites) | the same | **78** to 82%, and **63%** over the job | 80% |
+| [A link of 2 Gbps between two busy gateways](earlier-figures.md#bad-links-fast-links-and-many-sites) | the Go benchmark `LinkBusy` | **57 to 83%** of its rate | 85% |
+| [One more load after 182,000](earlier-figures.md#many-loads-and-many-jobs) | the Go benchmark `MicroBatches` | 15 ms of CPU time, and **598 MB** of memory | 50 ms and 100 MB |
+| [A load while 200 jobs wait](earlier-figures.md#many-loads-and-many-jobs) | `bench/cliffs/waiting.py` | 0.17 to **0.62** CPU seconds, or up to **3.4** for a new partition | 0.5 |
+| [7,000 waiting jobs](earlier-figures.md#many-loads-and-many-jobs) | `bench/cliffs/backlog.py` | **0.44** cores while they wait; once they are released, the first ends in **5.1 s** | 0.3 and 3 s |
+| [Draining 5,000 loads from a distant site](earlier-figures.md#many-loads-and-many-jobs) | `bench/cliffs/drain.py` | **147 s** | 120 s |
+| [One placement among 64 sites](many-sites.md) | the Go benchmark `ManySites` | 0.21 to **0.65 s** | 0.3 s |
+| [A window with three partitions](night-against-571efa79.md#windows), over 50 million rows | `bench/cliffs/shapes.py 50` | **2.4 to 2.6** times as long as with many | 2 |

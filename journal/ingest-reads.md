@@ -111,7 +111,7 @@ A million cannot be tried either: attaching 24,000 small Parquet files had not e
 
 A change that was tried lowers the cost of each listed file. It hashes a file's id once, where a listing did so at every step, and opens each name through its own directory.
 In one run of `run.py attached --totals 4000`, the node's CPU for the job fell from 0.38 to 0.23 s, and all CPU from 0.94 to 0.71 s. The second build also had that hour's other changes, among them quicker starts of processes.
-It was not applied, since the tests of `run/attach` did not finish in time. Those of `source/origin` passed.
+[It](ingest-reads-listing.patch) was not applied, since the tests of `run/attach` did not finish in time. Those of `source/origin` passed.
 
 ## A scan after small loads
 

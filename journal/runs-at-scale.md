@@ -16,7 +16,7 @@ A [night of 3 TB](three-terabytes.md) ran once on 250 such machines (`a99cbe1c`)
 Its CPU time and scratch were 3.6 to 4.2 times those of the older 1 TB runs. All 200 jobs finished and 194 answers were right, but **the six largest were not checked.** Slices have not been tried at that size.
 
 [`warehouse` with copies](warehouse-at-size.md) ran once on 30 machines of two cores (`2b55dc21`). Its night over 516 million rows took 199 s, or 2.1 times its CPU time over the cores, and all 66 answers were right.
-**On 250 such machines its day failed,** because the site of 100 could not take 24 loads a second. The sites of up to 50 machines kept up with their share.
+On 250 such machines its first day failed, and [two later nights](warehouse-at-size-again.md) took 328 and 272 s.
 
 **A fast link is shared among gateways.** Between two sites of six machines, a link of 2 Gbps carried 65 to 85% of what plain TCP did while data waited, against a target of 85%.
 That is the mean of each direction in three runs of `bench/spread_link.py` ([the journal](several-gateways.md)). The night above had one gateway for each link.

@@ -19,30 +19,32 @@ Trino was given 185 s for each third, to start, analyse the tables and make thre
 
 ## Results
 
-| Query | Braid, s | MB | CPU, s |
-|---|---|---|---|
-| 1 | 2.28 | 0.18 | 6.74 |
-| 2 | 1.75 | 0.30 | 1.86 |
-| 3 | 5.57 | 7.31 | 11.15 |
-| 4 | 3.49 | 2.52 | 5.09 |
-| 5 | 3.09 | 2.63 | 4.53 |
-| 6 | 1.77 | 0.15 | 2.19 |
-| 7 | 4.86 | 2.64 | 11.40 |
-| 8 | 4.19 | 1.97 | 11.31 |
-| 9 | 6.39 | 68.25 | 23.02 |
-| 10 | 6.72 | 35.38 | 12.85 |
-| 11 | 1.56 | 0.16 | 1.36 |
-| 12 | 3.10 | 1.33 | 3.58 |
-| 13 | 2.57 | 0.60 | 4.05 |
-| 14 | 2.60 | 2.57 | 3.54 |
-| 15 | 3.08 | 1.44 | 3.32 |
-| 16 | 2.15 | 2.14 | 3.22 |
-| 17 | 2.09 | 0.34 | 4.77 |
-| 18 | 5.75 | 18.06 | 16.38 |
-| 19 | 1.54 | 0.17 | 2.76 |
-| 20 | 1.89 | 0.55 | 2.86 |
-| 21 | 7.66 | 21.13 | 15.25 |
-| 22 | 2.40 | 0.87 | 2.35 |
-| **All** | **76.5** | **171** | **154** |
+| Query | Braid, s | MB | CPU, s | Trino, s | MB |
+|---|---|---|---|---|---|
+| 1 | 2.28 | 0.18 | 6.74 | 2.32 | 0.94 |
+| 2 | 1.75 | 0.30 | 1.86 | 5.42 | 5.82 |
+| 3 | 5.57 | 7.31 | 11.15 | 7.08 | 30.24 |
+| 4 | 3.49 | 2.52 | 5.09 | 7.89 | 65.12 |
+| 5 | 3.09 | 2.63 | 4.53 | 7.11 | 17.77 |
+| 6 | 1.77 | 0.15 | 2.19 | 1.39 | 0.27 |
+| 7 | 4.86 | 2.64 | 11.40 | 6.76 | 12.72 |
+| 8 | 4.19 | 1.97 | 11.31 | 8.84 | 28.10 |
+| 9 | 6.39 | 68.25 | 23.02 | 8.11 | 94.16 |
+| 10 | 6.72 | 35.38 | 12.85 | 6.01 | 22.81 |
+| 11 | 1.56 | 0.16 | 1.36 | 4.07 | 2.17 |
+| 12 | 3.10 | 1.33 | 3.58 | 5.80 | 8.14 |
+| 13 | 2.57 | 0.60 | 4.05 | 5.41 | 32.37 |
+| 14 | 2.60 | 2.57 | 3.54 | 4.79 | 13.29 |
+| 15 | 3.08 | 1.44 | 3.32 | 4.04 | 13.29 |
+| 16 | 2.15 | 2.14 | 3.22 | 5.04 | 13.62 |
+| 17 | 2.09 | 0.34 | 4.77 | 5.01 | 2.18 |
+| 18 | 5.75 | 18.06 | 16.38 | 5.29 | 51.87 |
+| 19 | 1.54 | 0.17 | 2.76 | 2.82 | 13.90 |
+| 20 | 1.89 | 0.55 | 2.86 | 6.82 | 5.44 |
+| 21 | 7.66 | 21.13 | 15.25 | 8.71 | 104.69 |
+| 22 | 2.40 | 0.87 | 2.35 | 3.84 | 5.29 |
+| **All** | **76.5** | **171** | **154** | **122.6** | **544** |
 
-All 22 of braid's answers were right. Trino has no figure from this machine yet.
+Trino then ran the whole suite twice on another such machine, in 139.0 and 122.6 s. The table has the second pass, which took 366 CPU seconds. Every answer of both engines was right.
+
+**Trino took 1.6 times braid's time, and sent 3.2 times its bytes. The target of 3 is missed.** It was faster on queries 6, 10 and 18. Braid's 171 MB miss their target of 30, and queries 9, 10, 18 and 21 send 143 of them. TPC-DS was not run again.

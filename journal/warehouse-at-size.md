@@ -1,7 +1,7 @@
 # `warehouse` on separate machines
 
 **Conclusion.** On 30 machines a warm night of 516 million rows took 199 s, and every answer was right. Its cores bound it, and its links were a tenth busy.
-**On 250 machines the day failed.** The largest site's lead collapsed under 800 shippers, so the warm night was never reached, and no cold night was played beside it. The cause is not known, the measuring script had a part in the overload, and nothing is mended.
+**On 250 machines the day failed.** The largest site's lead collapsed under 800 shippers, so the warm night was never reached, and no cold night was played beside it. The measuring script had a part in the overload. [The storm](handshake-storm.md) and [the second wall](ingest-reads.md) have since been mended, and [the run repeated](warehouse-at-size-again.md).
 
 ## The question
 

@@ -157,7 +157,7 @@ The third night took 90 s where the others took 57 and 60, and was not traced. T
 
 ## With deletion vectors, shorter chains and the sites' logs: 9978eb9e
 
-[The manual](../docs/performance.md#a-night-that-recurs) has these three nights. They had no debug logs, so **the table above has not been made again,** and only the jobs' ends are known.
+The manual had these three nights. They had no debug logs, so **the table above has not been made again,** and only the jobs' ends are known.
 They had one earlier night where the others had two, to save time. All 418 outputs of each commit were right, and the cores waited 37 to 88 s for their host.
 
 | Seed | Last seal, s | `stg_scans` | `fct_journeys` | The `MERGE`; its MB | `mart_undelivered`; its MB |
@@ -260,7 +260,7 @@ A better rule would ask whether the job waited for its links at all.
 
 ## Fresh seeds, in turns: c97cd98b
 
-**The gain above did not carry over to fresh seeds.** These nights were 2.8, 4.3 and 2.1 times as fast as cold, which is no better than 9978eb9e was on its own seeds. [The manual](../docs/performance.md#a-night-that-recurs) has the figures.
+**The gain above did not carry over to fresh seeds.** These nights were 2.8, 4.3 and 2.1 times as fast as cold, which is no better than 9978eb9e was on its own seeds. Their 24 hours sent 2.3, 2.3 and 2.4 times the cold bytes.
 All 428 outputs of each commit were right. There were no logs, and 9978eb9e was not run on these seeds, so it is not known how much is due to the seeds, the host or the last changes.
 
 | Seed | Cold, s | With copies, s | `stg_scans` | The `MERGE` | `mart_undelivered` | `stg_payments`; its MB | What ended the night | The cores' wait for their host, s: cold; copies |
