@@ -29,5 +29,5 @@ A learner never campaigns, so it probably goes on naming its old leader, and `go
 ## What to try
 
 - Do not take a learner's word that it has a leader. Leave a member whose calls time out.
-- Find what the learner waits for. The two limits of five minutes in `forPeers` lie between the cuts that pass and those that fail.
-- A test needs those limits shortened, since this takes eight minutes.
+- Look for a TCP connection that outlives the cut. At this round trip the kernel retransmits at about 100, 205, 330, 450, 570, 690 and 810 s, which fits every row above. The wait would then never pass two minutes, and the short cuts passed by luck.
+  A cut of 120 s would test that. The proxy's inbound side sends no pings, so it is the first suspect.
