@@ -1138,3 +1138,7 @@ Seed 83010 was not played again, for lack of time. No run had both `folds` and `
 No task was lost. [The cores' time](process-starts.md) went into the check's own commands and into starting children.
 
 **Drops can still hold jobs for long.** In 84004 three sites dropped a lot about every eight seconds, and a `MERGE` took 102 s. It needs a moment at which every site has loaded again since its last drop, as the manual says.
+
+## The simulator on the last code
+
+At 56127c33, `TestChaos` passed 20,000 fresh seeds, from 32000000, in eight shards of 2,500. Each seed plays about 2.7 worlds. The simulator's other tests ran only with their usual seeds.

@@ -13,7 +13,7 @@ No loads are needed. Start three sites that are 200 ms apart, with one node each
 
 | Commit | Cut, s | Seconds from the return to the first answer |
 |---|---|---|
-| 56127c33 | 100; 200 | 5; 5, of which 3 were the script's wait |
+| 56127c33 | 100; 120; 200 | 5 each, of which 3 were the script's wait |
 | 56127c33 | 400 | 64; 59 |
 | 56127c33, with 100 shippers | 720 | None in the 70 s that were watched |
 | b546d408 | 400 | 63 |
@@ -29,5 +29,6 @@ A learner never campaigns, so it probably goes on naming its old leader, and `go
 ## What to try
 
 - Do not take a learner's word that it has a leader. Leave a member whose calls time out.
-- Look for a TCP connection that outlives the cut. At this round trip the kernel retransmits at about 100, 205, 330, 450, 570, 690 and 810 s, which fits every row above. The wait would then never pass two minutes, and the short cuts passed by luck.
-  A cut of 120 s would test that. The proxy's inbound side sends no pings, so it is the first suspect.
+- Find what the learner waits for. The two limits of five minutes in `forPeers` lie between the cuts that pass and those that fail.
+
+Another wrong guess was TCP's retransmission backoff on a connection that outlives the cut, which fitted the rows at 100, 200 and 400 s. It predicted a wait of 85 s after a cut of 120 s, and there was none.

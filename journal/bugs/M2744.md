@@ -23,6 +23,8 @@ docs/reloading.md says that daily snapshots need no flag.
 
 `isNamedInSeries` also exempts a name that has a weekday, a month or a word of its partition's values.
 
+[M2356](M2356.md) has since removed that guess. Names no longer matter: a new table's second such file needs `--append` once, and later ones need no flag.
+
 ## What it cost, and what is left
 
 A misplaced correction with such a name is not seen. Weekdays and months are known only in English.

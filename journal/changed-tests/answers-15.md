@@ -17,3 +17,8 @@ The whole CI run found two cases that M2356's rule had outdated. **No second rea
 
 - A file that is moved to another day and changed is still refused, with a remedy that the test follows. Only the message differs, since the new rule speaks first.
 - A new table of daily snapshots used to load with no flag. The test now demands one refusal on the second day, which names `--append`, and no flag on the third. That is a narrower promise, and the changelog has the step.
+
+## M2744's reproduction
+
+The same CI run found this one outdated too, and **it has had no second reader either.** It demanded that a second country's or weekday's file load with no flag.
+It now demands that such names are treated just as any other: one refusal, a load with `--append`, and then a third file with no flag. That is a narrower promise. It also shows that the rule stops partitions that are no dates, such as countries with like price lists.
