@@ -92,3 +92,11 @@ Those estimates explain about 55 s of the 82 to 228 s by which [the night's CPU 
 | Small jobs' median of 4 s, and slowest of 10 s | 9.7 to 12 s, and 16 to 20 s | The median job has its splits only at 3.6 to 4.8 s, on full cores. The 150 jobs alone take 143 CPU seconds at scale 0.3, of which their tasks take 33. No order can help further. A burst would have to share its plans, cuts and maps |
 | `backlog`, 1.4 times as fast | 1.01 to 1.10, before this change | The busiest site's links are full for 89 to 93% of the night, and the simulated placement is within 4% of the least. Filling the first 10 s could give 5%. The rest needs [fewer bytes](cold-regression.md#fewer-bytes), and each of those ways needs a new kind of stage or gains at most 5% |
 | `hosting-backlog`, 1.35 times as fast | No gain was shown | It was not run again. Its bytes are text keys, most of which lie at one site, and keeping those at home needs the proof as a slice |
+
+## The last timing: ffbf6d10
+
+[The manual](../docs/performance.md#a-night-of-new-jobs) has three fresh seeds of `backlog --scale 2`, in turns with c29452b6. All answers were right.
+
+- The nights took 0.93 to 1.08 times the links' bound as `judge.py` estimates it. So the target of 1.4 needs fewer bytes, and they fell by only 1%.
+- **The rule for small jobs shows no gain on the whole.** Their median fell by 2.7 s, rose by 4.4 and stayed the same.
+- Asking is not the extra CPU. The tasks took 538, 522 and 555 s, where c29452b6's took 655, 558 and 568. All else took 864, 688 and 954 s, against 781, 612 and 772.
