@@ -1142,3 +1142,20 @@ No task was lost. [The cores' time](process-starts.md) went into the check's own
 ## The simulator on the last code
 
 At 56127c33, `TestChaos` passed 20,000 fresh seeds, from 32000000, in eight shards of 2,500. Each seed plays about 2.7 worlds. The simulator's other tests ran only with their usual seeds.
+
+## Eight fresh seeds on the last code
+
+They played 56127c33. Each had four cores of its own, but tests ran on the machine's other sixteen. The last four also had `shippers` and `alone`.
+
+| Seed | Run | Faults | Seconds | Result |
+|---|---|---|---|---|
+| 85001 | The default | 60 | 839 | Passed, with 326 outputs |
+| 85002 | `--heal` | 68 | 1,095 | Passed, with 297 |
+| 85003 | The default | 61 | 994 | Passed, with 343 |
+| 85004 | `--heal` | 61 | 926 | Passed, with 302 |
+| 85005 | `folds`, `restore`, `followers`, `rejects`, an upgrade from c29452b6 | 64 | 652 | **Failed** `work_goes_on`, so its later steps were not played |
+| 85006 | `folds`, `dark-loads`, `compactions` | | | **Stopped** after nine minutes for lack of time, and not judged |
+| 85007 | `python`, `rejects`, `compactions`, `restore`, `followers` | 31 | 382 | Passed |
+| 85008 | `gateways`, `dark-loads`, `rejects` | 28 | 356 | Passed |
+
+In 85005 jobs waited with "site lima may have lost its newest loads of table pings". Braid waits so when a site has lost most disks of its log. **Whether that wait was due here was not traced.** The judge reported no wrong row.
