@@ -16,13 +16,16 @@ LIMIT_S = 900
 # These need many cores to keep their time limits, so they are played before the others and not beside them.
 HEAVY = {"D2", "J1"}
 EXPECTED = {"fixed": {"right"}, "open": {"BUG"}, "open, a race": {"BUG", "right"}, "no bug": {"right"}, "a limit": {"BUG"}}
-# No reproduction may reach a real store, or report to dbt's makers.
+# No reproduction may reach a real store or a package index, or report to dbt's makers.
 OFFLINE = {
     "AWS_EC2_METADATA_DISABLED": "true",
     "AWS_ENDPOINT_URL": "http://127.0.0.1:9",
     "AWS_ACCESS_KEY_ID": "none",
     "AWS_SECRET_ACCESS_KEY": "none",
+    "AWS_REGION": "us-east-1",
     "DO_NOT_TRACK": "1",
+    "UV_OFFLINE": "1",
+    "UV_FIND_LINKS": str(HERE.parents[1] / "bin/tools/wheels"),
 }
 
 

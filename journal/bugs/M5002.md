@@ -1,0 +1,28 @@
+# M5002: A follower counts rows twice if it looks while a growing log is being copied over its earlier copy.
+
+Kind: wrong answer
+Status: open
+
+## Who found it
+
+The tester of loading, at a97ca6ca.
+
+## How it showed
+
+Wrong answer. Plain use. "Each row counts once" (docs/loading.md). The manual excepts only "a file that is rewritten with other bytes", and these bytes are the same.
+
+`scp`, `cp` and `curl -o` truncate their target and write it again. The follower had loaded the 1,000 lines of `app.json`. The next copy has those and 100 more, and the follower looks when 600 lines have arrived.
+The table ends with 1,700 rows, of which 1,100 differ. Nothing is said. If the copy falls between two looks, the table has 1,100.
+It repeated 3 times in 3.
+
+## The cause
+
+`continues` in internal/run/follow/file.go is false for a file that is shorter than its stream, so the part that has arrived becomes a new stream. It is loaded with `--append`. When the file is whole, it continues the old stream again.
+
+## The fix
+
+None yet. The finder proposed this. A file that is shorter than a known stream, and begins with that stream's first bytes (`Head`), is not new. Leave it until it has reached the stream's size or differs from it.
+
+## The test
+
+`check/bugs/M5002_follower_doubles_a_file_that_is_copied_again.py`.

@@ -1,0 +1,28 @@
+# M5005: A site that is cut off cannot load a file with the first value in a column.
+
+Kind: other promise
+Status: open
+
+## Who found it
+
+The tester of loading, at a97ca6ca.
+
+## How it showed
+
+Other promise. One ordinary fault: a site is cut off. "Only a table's first load there, a change of columns and `--replace` need the other sites" (docs/loading.md).
+
+A table's Parquet files have a column `error VARCHAR`, which has been NULL so far. The site is cut off, and its next file has the same columns and types, with a text in `error`.
+The load fails with exit code 5: "a new column or type ... need the other sites". If an earlier file had a value there, the same load is confirmed. A column of errors is likely to get its first value during an outage.
+It repeated 3 times in 3.
+
+## The cause
+
+`LogTxn.plain` in internal/ledger/tabledb/commit.go takes a load for not plain if it ends one of the table's `Widenings`, here that an empty column may take any type.
+
+## The fix
+
+None yet. The finder proposed this. Let the site confirm such a load, and have a change of type that relies on a widening take the barrier, as one that depends on bounds does. Or else say so in the manual.
+
+## The test
+
+`check/bugs/M5005_dark_site_cannot_load_a_columns_first_value.py`.

@@ -1,0 +1,26 @@
+# M5201: East of UTC, a job without a bound does not wait for the end of yesterday, and a staging table is cut short.
+
+Kind: wrong answer
+Status: open
+
+## Who found it
+
+The tester of plans and waits, at a97ca6ca.
+
+## How it showed
+
+Wrong answer. Plain use. docs/waiting.md: a job without a bound "waits until every site has passed the last midnight". This is M3423 in another form.
+
+The watermark's column is a plain `TIMESTAMP` by the local clock, and jobs run with `--time-zone Asia/Tokyo`. Site b has delivered yesterday up to 18:00. The job `FROM t` runs at once, with the warning that every sound night has. A second job that counts yesterday in its output gets 202 of 288 rows. The same night in UTC waits for b, and gives 288. A job with the bound `ts < current_date` compares with 00:00, so the two kinds of job disagree about midnight. It repeated 3 times in 3.
+
+## The cause
+
+`BoundSearch.lastMidnight` in internal/decide/await/watermark.go turns the job's midnight into UTC, which is 15:00 of yesterday. That is compared with a watermark which has no zone, and the filter then cuts by the same value.
+
+## The fix
+
+None yet. The finder proposed this. Find midnight in the terms of the watermark's column. For a column without a zone, wait for the later of the two readings, so that the filter never cuts a date that is over in the job's zone.
+
+## The test
+
+`check/bugs/M5201_staging_job_east_of_utc_cuts_yesterday_short.py`.

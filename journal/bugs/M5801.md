@@ -1,0 +1,29 @@
+# M5801: A follower that catches up moves the watermark past lines that it has yet to load, so a waiting job finishes short.
+
+Kind: wrong answer
+Status: open
+
+## Who found it
+
+The tester who tried cases that other tools have met, at a97ca6ca.
+
+## How it showed
+
+Wrong answer. One ordinary fault: the follower was stopped for some hours. "Jobs and seals do not wait for lines that the follower has yet to read, so declare a watermark" (docs/loading.md), and "A site's watermark is the time before which it has delivered every row" (docs/waiting.md).
+
+A folder has 3,100 logs, one for each device. Each is in the order of time, all advance together, and the table has `--watermark ts --lateness 15m`. The follower is down from noon until 02:00, and the job for that day waits, as it should.
+When the follower returns, it takes 1,000 files at a time, each to its end. Two such batches move the watermark past midnight. The job finishes with 8,200 of 12,400 rows, unmarked and with no warning. Only `braid jobs --stale` shows it later. With the same rows in 100 logs it counts all.
+The manual warns of a site that catches up newest first. Here the files are in order, and it is braid's own follower that breaks that order. By reading, a batch also ends at 1 GiB, so a few large logs do the same, as does any outage of the site.
+It repeated 5 times in 5.
+
+## The cause
+
+`round.take` in internal/run/follow/round.go stops at `isFull`, and nothing tells the site that more is to come. Between two batches no load is open.
+
+## The fix
+
+None yet. The finder proposed this. While a round has left changed files unread, the follower must hold the site's watermark and its jobs, as one open load would.
+
+## The test
+
+`check/bugs/M5801_follower_releases_jobs_while_it_catches_up.py`.

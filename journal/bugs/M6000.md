@@ -1,0 +1,28 @@
+# M6000: A follower adds a day once more after it has been corrected with `--replace`.
+
+Kind: wrong answer
+Status: open
+
+## Who found it
+
+The tester of a week's pipeline, at a97ca6ca.
+
+## How it showed
+
+Wrong answer. Plain use. docs/reloading.md: `--replace` "atomically replaces this site's rows of that partition", and "Always use `--replace` for corrections". docs/loading.md: "Each row counts once".
+
+A follower loads a folder of Parquet files. A job writes yesterday's file again, with 100 rows and 200 cents, and runs `braid load --replace` on that folder. In its next round the follower loads the same file. The day then has 200 rows and 400 cents, and jobs give no warning.
+If the follower looks first, the day is right. It looks every 30 s, so a script that writes and then replaces nearly always loses. The follower's log even says "by --append, took as new 1 file that the table may have had".
+The manual does say that a rewritten file counts as new rows. It gives no way to correct a followed folder, and stopping the follower for the correction should not help (see M6001). It repeated 3 times in 3, and once by hand.
+
+## The cause
+
+`internal/run/follow/follow.go` loads every batch of new bytes with `Append`, so the site's check for known files is overruled.
+
+## The fix
+
+None yet. The finder proposed this. A follower must not add bytes that another command has put in that partition, or that were written before its replacement. Or else refuse such commands while a follower owns the folder.
+
+## The test
+
+`check/bugs/M6000_follower_doubles_a_day_that_was_corrected_with_replace.py`.
