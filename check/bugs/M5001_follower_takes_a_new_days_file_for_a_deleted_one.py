@@ -31,7 +31,7 @@ def play(c, table, cleans_up):
         export(f.folder / today, 320)
         c.until(lambda: f.has_ended() or today in c.must("loads", table), 90)  # a new file that begins like another waits for a minute
         if not f.has_ended() and c.run("seal", table, today, site="a")[0] == 0:  # the seal is refused after a failed load
-            code, rows, why = c.sql(f"SELECT count(*) FROM {table} WHERE day = '{today[4:]}'", limit=20)
+            code, rows, _ = c.sql(f"SELECT count(*) FROM {table} WHERE day = '{today[4:]}'", limit=20)
             if code == 0:
                 return int(rows[0])
         return "refused: " + f.said()[-300:]

@@ -49,7 +49,7 @@ with cluster("abc") as t:
     seen = {}
     for table in dropped:
         said = t.at("a", "submit", "--name", f"{table}_day", f"SELECT count(*) AS n FROM {table} WHERE day = '{day}'")
-        eventually(lambda: (s := status(f"{table}_day"))[0] in ("finished", "failed") or "site b has" in s[1] and "yet to" not in s[1], "the job ends or waits for b")
+        eventually(lambda table=table: (s := status(f"{table}_day"))[0] in ("finished", "failed") or "site b has" in s[1] and "yet to" not in s[1], "the job ends or waits for b")
         state, why = status(f"{table}_day")
         answer = t.rows(f"FROM {table}_day") if state == "finished" else why
         seen[table] = state, answer, said[2], t.at("b", "load", table, rows("b", table, day, 1200))

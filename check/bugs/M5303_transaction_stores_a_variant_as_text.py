@@ -9,7 +9,7 @@ ROWS = "INSERT INTO {} VALUES (1, 42, 42), (2, {{'kg': 7}}, 'seven')"
 CHECK = "SELECT id, variant_typeof(v), v.kg::INTEGER, union_tag(u)::VARCHAR, u.n FROM {} ORDER BY id"
 TABLE = "CREATE TABLE {} (id INTEGER, v VARIANT, u UNION(n INTEGER, s VARCHAR))"
 
-wanted = duck(";".join([TABLE, ROWS, CHECK]).format("t", "t", "t"))
+wanted = duck(f"{TABLE};{ROWS};{CHECK}".format("t", "t", "t"))
 with serving():
     control = run(TABLE.format("control"), ROWS.format("control"), CHECK.format("control"))
     assert control == wanted, (control, wanted)

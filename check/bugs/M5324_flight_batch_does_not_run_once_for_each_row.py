@@ -9,9 +9,8 @@ from client_sessions import *
 
 def ids(table, next_id):
     run(f"CREATE TABLE {table} AS SELECT 1 AS id, 'first' AS name", f"CREATE MACRO next_{table}() AS (SELECT max(id) + 1 FROM {table})")
-    with dbapi.connect(os.environ["BRAID_FLIGHT_URI"], json.loads(os.environ["BRAID_FLIGHT_OPTIONS"]), autocommit=True) as db, db.cursor() as cursor:
-        with contextlib.suppress(dbapi.Error):
-            cursor.executemany(f"INSERT INTO {table} VALUES ({next_id}, ?)", [("second",), ("third",)])
+    with dbapi.connect(os.environ["BRAID_FLIGHT_URI"], json.loads(os.environ["BRAID_FLIGHT_OPTIONS"]), autocommit=True) as db, db.cursor() as cursor, contextlib.suppress(dbapi.Error):
+        cursor.executemany(f"INSERT INTO {table} VALUES ({next_id}, ?)", [("second",), ("third",)])
     return [id for (id,) in run(f"SELECT id FROM {table} ORDER BY id")]
 
 

@@ -9,9 +9,8 @@ from client_sessions import *
 
 def stored(table, column, typ):
     run(f"CREATE TABLE {table} (seen {column})")
-    with dbapi.connect(os.environ["BRAID_FLIGHT_URI"], json.loads(os.environ["BRAID_FLIGHT_OPTIONS"]), autocommit=True) as db, db.cursor() as cursor:
-        with contextlib.suppress(dbapi.Error):
-            cursor.executemany(f"INSERT INTO {table} VALUES (?)", pyarrow.table({"seen": pyarrow.array([3723123456789], typ)}))
+    with dbapi.connect(os.environ["BRAID_FLIGHT_URI"], json.loads(os.environ["BRAID_FLIGHT_OPTIONS"]), autocommit=True) as db, db.cursor() as cursor, contextlib.suppress(dbapi.Error):
+        cursor.executemany(f"INSERT INTO {table} VALUES (?)", pyarrow.table({"seen": pyarrow.array([3723123456789], typ)}))
     return run(f"SELECT seen::VARCHAR FROM {table}")
 
 

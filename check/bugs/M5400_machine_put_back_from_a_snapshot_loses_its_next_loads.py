@@ -47,7 +47,7 @@ def play(puts_back):
         assert c.sql("SELECT count(*) FROM t")[1] == ["11"]
 
         confirmed = [str(k) for k in range(100, 105) if c.run("load", "t", write(c, f"new/{k}.csv", [k]), site="c")[0] == 0]
-        code, out, error = c.answer_or_wait("SELECT k FROM t WHERE k >= 100")
+        code, out, _ = c.answer_or_wait("SELECT k FROM t WHERE k >= 100")
         return confirmed, None if code else sorted(re.findall(r"\b10\d\b", out)), c.run("doctor", "--skip-jobs")[0]
 
 

@@ -28,13 +28,13 @@ def play(spared):
                 duck(f"COPY (SELECT range AS k, md5(range || '{day}') AS s FROM range({8 - day} * 1000000)) TO '{folder}/{day}.parquet'")
             c.must("load", "t", c.root / "files/t", site="c")
             for disk in disks:
-                subprocess.run(["dd", "if=/dev/zero", f"of={disk}/other.log", "bs=1M"], capture_output=True)  # until there is no room
+                subprocess.run(["dd", "if=/dev/zero", f"of={disk}/other.log", "bs=1M"], capture_output=True, check=False)  # until there is no room
                 os.truncate(disk / "other.log", (disk / "other.log").stat().st_size - spared)
             c.run("load", "small", write(c, "small.csv", range(10)), "--patience", "3s", site="c", limit=20)
             c.run("doctor", "--skip-jobs")
 
             def stored():
-                return sum(int(subprocess.run(["du", "-sb", disk / "store"], capture_output=True, text=True).stdout.split()[0]) for disk in disks) >> 20
+                return sum(int(subprocess.run(["du", "-sb", disk / "store"], capture_output=True, text=True, check=False).stdout.split()[0]) for disk in disks) >> 20
 
             before = stored()
             c.must("drop", "--table", "t", "--partition", "day=2027-01-05", "--site", "c")
@@ -43,7 +43,7 @@ def play(spared):
         finally:
             c.stop()
             for disk in disks:
-                subprocess.run(["umount", "-l", disk])
+                subprocess.run(["umount", "-l", disk], check=False)
 
 
 before, after, _ = play(20 << 20)

@@ -44,7 +44,7 @@ def cores_used(c, jobs):
     """By the node over 20 s, while so many jobs wait and one shipper goes on loading. Also gives the shipper's median time."""
     ids = [json.loads(c.must("submit", "--json", f"SELECT count(*) + {n} FROM t").splitlines()[0])["id"] for n in range(jobs)]
     for job in ids:
-        eventually(lambda: "still loading" in c.must("status", job), "the job waited for the open loads")
+        eventually(lambda job=job: "still loading" in c.must("status", job), "the job waited for the open loads")
     began, before, times = time.time(), cpu_s(c), []
     while time.time() < began + 20:
         at = time.time()

@@ -31,7 +31,7 @@ with plain(*NODES) as c:
 
     def spread():
         """How many followers have a connection to each node."""
-        lines = subprocess.run(["ss", "-tnpH", "state", "established"], capture_output=True, text=True).stdout.splitlines()
+        lines = subprocess.run(["ss", "-tnpH", "state", "established"], capture_output=True, text=True, check=False).stdout.splitlines()
         pairs = {(node, f.pid) for line in lines for f in followers for node, address in c.nodes.items() if f"pid={f.pid}," in line and line.split()[3] == address}
         return collections.Counter(node for node, _ in pairs)
 
@@ -49,13 +49,14 @@ with plain(*NODES) as c:
     (writer := threading.Thread(target=write)).start()
     try:
         eventually(lambda: sum(spread().values()) >= FOLLOWERS, "every follower had connected")
-        assert is_spread(before := spread()), before
+        before = spread()
+        assert is_spread(before), before
         for node in NODES:
             c.running[node].terminate()
             c.running.pop(node).wait()
             eventually(lambda: sum(spread().values()) >= FOLLOWERS, "the followers had found other nodes")
             c.start(node)
-            eventually(lambda: re.search(rf"{node}\s+up", c.run("nodes", site="a")[1]), "the node was up")
+            eventually(lambda node=node: re.search(rf"{node}\s+up", c.run("nodes", site="a")[1]), "the node was up")
             c.settle("a")
         had = rows()
         c.until(lambda: is_spread(spread()), 120)

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from overloads import connector
 from plain import plain
 from trial import verdict
@@ -31,7 +32,7 @@ with plain("a/0") as c:
                 ready.wait()
                 try:
                     session.execute(f"INSERT INTO {tables[n]} VALUES {values}")
-                except Exception as error:
+                except psycopg.Error as error:
                     return str(error)
 
         began = time.time()

@@ -32,7 +32,7 @@ with plain("a/0") as c:
         f.catch_up()
         for n, line in enumerate(bad):
             write(log, line)
-            if not c.until(lambda: f.has_ended() or f.ask("SELECT count(*) FROM rejects.drip") == [str(n + 1)], 20) or f.has_ended():
+            if not c.until(lambda n=n: f.has_ended() or f.ask("SELECT count(*) FROM rejects.drip") == [str(n + 1)], 20) or f.has_ended():
                 break
         drip = f.ask("SELECT count(*) FROM rejects.drip")
 verdict(burst == (10050, 10050) and drip in (None, ["2"]), f"with 0.03% of bad lines a job gives {burst}; with a limit of 2 the rejected lines are {drip}")

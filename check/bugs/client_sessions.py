@@ -71,7 +71,7 @@ def translated(query):
     env = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1", "PYTHONPATH": str(in_project("adapters/braid-spark"))}
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "braid").symlink_to(BRAID)
-        done = subprocess.run([sys.executable, "-m", "braid_spark"], input=query, env=env | {"PATH": f"{folder}:{env['PATH']}"}, text=True, capture_output=True)
+        done = subprocess.run([sys.executable, "-m", "braid_spark"], input=query, env=env | {"PATH": f"{folder}:{env['PATH']}"}, text=True, capture_output=True, check=False)
     if "cannot translate" in done.stderr:
         return None
     assert done.returncode == 0, done.stderr

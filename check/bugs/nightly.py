@@ -58,7 +58,7 @@ class Follower:
         """Returns once it has loaded two markers in today's folder, one after the other, or has ended. So a whole round has passed."""
         for n in itertools.islice(self.marks, 2):
             parquet(self.folder / f"day={TODAY}/marker{n}.parquet", f"SELECT -{n}::BIGINT AS k")
-            eventually(lambda: self.has_ended() or self.ask(f"SELECT count(*) FROM {self.table} WHERE k = -{n}") == "1", "the follower loaded a marker")
+            eventually(lambda n=n: self.has_ended() or self.ask(f"SELECT count(*) FROM {self.table} WHERE k = -{n}") == "1", "the follower loaded a marker")
 
     def said(self):
         return [line for line in self.log.read_text().splitlines() if line.startswith(("braid:", "by --append"))]

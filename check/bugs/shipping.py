@@ -50,7 +50,7 @@ class Follower:
             n = next(self.marks)
             text = lines([-1 - n], f"marker {n}") if self.suffix == "json" else f"k,note\n{-1 - n},marker {n}\n"
             (self.folder / self.under / f"marker{n}.{self.suffix}").write_text(text)
-            eventually(lambda: self.has_ended() or self.ask(f"SELECT count(*) FROM {self.table} WHERE k = {-1 - n}") == ["1"], "the follower loaded a marker")
+            eventually(lambda n=n: self.has_ended() or self.ask(f"SELECT count(*) FROM {self.table} WHERE k = {-1 - n}") == ["1"], "the follower loaded a marker")
 
     def counts(self, where="true"):
         """How many rows the table has besides the markers, and how many different ones."""
