@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -33,6 +34,9 @@ var (
 	rows     = flag.Int("rows", 200, "in each file; the column v has the file's number")
 	noisy    = flag.Bool("noisy", false, "give each row 16 bytes that do not compress")
 	slots    = flag.Int("slots", 2, "how many files are converted at once")
+	crew     = flag.String("crew", "", "sets the shippers' names apart from those of another run at the same time")
+	period   = flag.Duration("period", 0, "how often a new partition begins; 0 means never")
+	record   = flag.String("record", "", "a file that gets a line for each command that succeeds: end, seconds, files")
 )
 
 // A tally is what the shippers print. Sum adds up the numbers of the files that were confirmed.
@@ -41,6 +45,7 @@ type tally struct {
 	Files, Sum, Unloaded int64
 	Seconds              []float64      // of each command that succeeded
 	Errors               map[string]int // by their beginnings
+	record               *json.Encoder
 }
 
 type shipper struct {
@@ -70,8 +75,12 @@ func (s *shipper) spool() bool {
 			fmt.Fprintf(&text, "%d,%d,scan-%d-%d\n", n, row%50, n, row)
 		}
 	}
-	check(os.MkdirAll(s.folder, 0o755))
-	check(os.WriteFile(filepath.Join(s.folder, fmt.Sprint(n, ".csv")), []byte(text.String()), 0o644))
+	folder := s.folder
+	if *period > 0 {
+		folder = filepath.Join(folder, fmt.Sprint("part=", time.Now().UnixNano()/int64(*period)))
+	}
+	check(os.MkdirAll(folder, 0o755))
+	check(os.WriteFile(filepath.Join(folder, fmt.Sprint(n, ".csv")), []byte(text.String()), 0o644))
 	s.spooled = append(s.spooled, n)
 	return true
 }
@@ -87,6 +96,8 @@ func (s *shipper) load(ctx context.Context, all *tally) bool {
 		return false
 	}
 	all.Seconds = append(all.Seconds, time.Since(began).Seconds())
+	line := []any{float64(time.Now().UnixMilli()) / 1000, time.Since(began).Seconds(), s.spooled}
+	check(all.record.Encode(line))
 	for _, n := range s.spooled {
 		all.Files, all.Sum = all.Files+1, all.Sum+n
 	}
@@ -123,12 +134,14 @@ func main() {
 	end := time.Now().Add(*length)
 	ctx, cancel := context.WithDeadline(context.Background(), end.Add(*grace))
 	defer cancel()
-	all := &tally{Seconds: []float64{}, Errors: map[string]int{}}
+	recorded, err := os.OpenFile(cmp.Or(*record, os.DevNull), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	check(err)
+	all := &tally{Seconds: []float64{}, Errors: map[string]int{}, record: json.NewEncoder(recorded)}
 	var running sync.WaitGroup
 	for i := range *shippers {
 		c, err := client.New(profile, client.Options{Patience: *patience})
 		check(err)
-		name := fmt.Sprint(c.Site(), "-", i)
+		name := fmt.Sprint(c.Site(), "-", *crew, i)
 		s := &shipper{client: c, pool: pool, name: name, folder: filepath.Join(*spools, name, "day=2026-01-01")}
 		running.Go(func() { s.run(ctx, all, end) })
 	}
