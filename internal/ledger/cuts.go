@@ -6,7 +6,6 @@ package ledger
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 
 	"braid/internal/base/piece"
@@ -139,17 +138,17 @@ func OpenPins(ctx context.Context, l *Ledger) (pins []tabledb.Pin, _ error) {
 	return slices.DeleteFunc(pins, func(p tabledb.Pin) bool { return p.Reading != nil }), err
 }
 
-// OldestTail is the position after which an open job may read a site's log of a table. It is the greatest position if none does.
+// TailsPinned gives, by the name of its cut, the position after which each open job may read a site's log of a table.
 // A job that has yet to be recorded is not counted. If the log has lost its loads by then, it starts again.
-func OldestTail(ctx context.Context, l *Ledger, table string, site piece.Site) (piece.Position, error) {
+func TailsPinned(ctx context.Context, l *Ledger, table string, site piece.Site) (map[string]piece.Position, error) {
 	pins, err := OpenPins(ctx, l.Local())
-	oldest := piece.Position(math.MaxInt64)
+	tails := map[string]piece.Position{}
 	for _, pin := range pins {
 		if after, granted := pin.Published[site]; granted && tabledb.TableID(pin.Table) == tabledb.TableID(table) {
-			oldest = min(oldest, after)
+			tails[pin.CutName] = after
 		}
 	}
-	return oldest, err
+	return tails, err
 }
 
 // HasOldPin reports whether an open job's pin depends on fields that are no longer written. Its driver must drop that pin.

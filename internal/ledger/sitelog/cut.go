@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/ctxtime"
@@ -125,9 +126,11 @@ var (
 
 // Loads waits until a cut has been made, and gives its loads and batches.
 func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
-	for {
+	for awaited := error(nil); ; {
 		cut, tail, err := c.Read(ctx, key)
-		if err != nil {
+		if err != nil && awaited != nil && ctx.Err() != nil { // the log has answered, and only the time is up
+			return nil, awaited
+		} else if err != nil {
 			return nil, err
 		} else if cut.HasLeft(tail) {
 			return nil, errors.New("its log no longer has the job's newest loads")
@@ -138,10 +141,11 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 		if !c.log.Log.Store.Watch(ctx, key.String(), int64(tail.Position), func(*clientv3.Event) bool { return true }) {
 			ctxtime.Sleep(ctx, kv.RetryPause)
 		}
-		if ctx.Err() != nil && cut.Exists() {
-			return nil, ErrAwaited
-		} else if ctx.Err() != nil {
-			return nil, ErrNoCut
+		if awaited = ErrNoCut; cut.Exists() || c.log.Publishing.IsBacklog(tail.Loads) {
+			awaited = ErrAwaited
+		}
+		if ctx.Err() != nil {
+			return nil, awaited
 		}
 	}
 }
@@ -153,25 +157,36 @@ func (c Cut) HasLeft(tail tabledb.Tail) bool {
 
 // LoadsIn gives those of the cut's loads that a tail has.
 func (c Cut) LoadsIn(tail tabledb.Tail) []tabledb.Load {
-	loads := tail.After(c.After)
-	return slices.Clip(loads[:len(loads)-len(tail.After(max(c.End, c.After)))])
+	return tail.Within(tabledb.Span{After: c.After, End: c.End})
+}
+
+// Spans gives the loads of each of a table's cuts that has been made, by its name.
+func (c Cuts) Spans(ctx context.Context, table string) (map[string]tabledb.Span, error) {
+	spans := map[string]tabledb.Span{}
+	return spans, c.each(ctx, CutKey{TableID: table}.String(), func(key CutKey, cut Cut) {
+		if cut.Made {
+			spans[key.Name] = tabledb.Span{After: cut.After, End: cut.End}
+		}
+	})
 }
 
 // All gives the attempt of every cut.
 func (c Cuts) All(ctx context.Context) (map[CutKey]piece.Owner, error) {
-	return kv.View(ctx, c.log.Log.Store, func(t *kv.Txn) (map[CutKey]piece.Owner, error) {
-		records, err := t.List(cutPrefix)
-		all := map[CutKey]piece.Owner{}
-		for _, stored := range records {
-			var cut Cut
-			if err := kv.Decode(stored.Value, &cut); err != nil {
-				return nil, err
-			}
-			table, name, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), cutPrefix), "/")
-			all[CutKey{table, name}] = cut.Attempt
+	all := map[CutKey]piece.Owner{}
+	return all, c.each(ctx, cutPrefix, func(key CutKey, cut Cut) { all[key] = cut.Attempt })
+}
+
+func (c Cuts) each(ctx context.Context, prefix string, visit func(CutKey, Cut)) error {
+	records, err := kv.View(ctx, c.log.Log.Store, func(t *kv.Txn) ([]*mvccpb.KeyValue, error) { return t.List(prefix) })
+	for _, stored := range records {
+		var cut Cut
+		if err := kv.Decode(stored.Value, &cut); err != nil {
+			return err
 		}
-		return all, err
-	})
+		table, name, _ := strings.Cut(strings.TrimPrefix(string(stored.Key), cutPrefix), "/")
+		visit(CutKey{table, name}, cut)
+	}
+	return err
 }
 
 // Delete is for cuts that no job can read any more.

@@ -5,9 +5,11 @@ package sitelog
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"braid/internal/base/ctxtime"
+	"braid/internal/base/piece"
 	"braid/internal/ledger/tabledb"
 )
 
@@ -31,18 +33,36 @@ func (s Standing) IsBusy(now time.Time) bool {
 // IsDue reports whether something should be published at once. A job's gate goes by which partitions each site has, by their first pieces, and by its watermark.
 func (s Standing) IsDue(now time.Time) bool {
 	loads := s.Unpublished()
-	if s.HasNews() || len(loads) > 0 && !s.IsBusy(now) {
-		return true
+	return s.HasNews() || len(loads) > 0 && (!s.IsBusy(now) || s.urgent.isAmong(s))
+}
+
+// An urgentLoad is the first of a table's unpublished loads that a job's gate goes by. Every commit asks whether there
+// is one, so a node looks at each load once for each version of the table.
+type urgentLoad struct {
+	mu sync.Mutex
+	// version and published say what it has gone by, and isNew is of that version.
+	version   int64
+	published piece.Position
+	isNew     func(tabledb.Partition) bool
+	// seen is the position of the last load that it has looked at, and found says that this one is urgent.
+	seen  piece.Position
+	found bool
+}
+
+func (u *urgentLoad) isAmong(s Standing) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.isNew == nil || u.version != s.Table.Version || u.published != s.Grant.Published {
+		u.version, u.published, u.seen, u.found = s.Table.Version, s.Grant.Published, s.Grant.Published, false
+		u.isNew = tabledb.NewAt(s.Table.Latest(), s.Grant.Site)
 	}
-	for i := max(1, len(s.Tail.Loads)-len(loads)); i < len(s.Tail.Loads) && s.Table.Watermark.ByRows; i++ {
-		if s.Table.Watermark.PassesAnHour(&s.Tail.Loads[i-1], &s.Tail.Loads[i]) {
-			return true
-		}
+	loads, mark := s.Tail.Loads, s.Table.Watermark
+	for i := len(loads) - len(s.Tail.After(u.seen)); i < len(loads) && !u.found; i++ {
+		load := &loads[i]
+		passesAnHour := i > 0 && mark.ByRows && mark.PassesAnHour(&loads[i-1], load)
+		u.seen, u.found = load.Positions.Last, passesAnHour || !load.MayMerge() || slices.ContainsFunc(load.Partitions, u.isNew)
 	}
-	isNew := tabledb.NewAt(s.Table.Latest(), s.Grant.Site)
-	return slices.ContainsFunc(loads, func(load tabledb.Load) bool {
-		return !load.MayMerge() || slices.ContainsFunc(load.Partitions, isNew)
-	})
+	return u.found && u.seen <= s.Tail.Position
 }
 
 // Lull is for how long a busy site must have had no load for its loads to seem at an end. At a steady rate that happens to one gap in 3,000.
@@ -56,13 +76,13 @@ func (s Standing) Lull() time.Duration {
 }
 
 // AwaitDue gives the lead a moment to publish what is due, so that a script's next command finds it in the ledger.
-// It does not wait at a site that seems to be dark.
+// It does not wait at a site that seems to be dark, or has a backlog.
 func (p *Publisher) AwaitDue(ctx context.Context, table string) {
 	ctx, cancel := context.WithTimeout(ctx, promptly)
 	defer cancel()
 	now := p.log.Ledger.Latest()
 	s, err := p.Read(ctx, table)
-	if err != nil || !s.IsDue(now) || p.isStuck(table, s) {
+	if err != nil || p.isStuck(table, s) || p.IsBacklog(s.Unpublished()) || !s.IsDue(now) {
 		return
 	}
 	for {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -26,6 +25,8 @@ const loadsAtOnce = 128
 type Publisher struct {
 	// CheckRoom, if set, must pass before the ledger is told of a table that it lacks. A table's failures take little room, but there is no end of new tables.
 	CheckRoom func(context.Context) error
+	// BatchLoads is how many loads the lead merges without waiting for the minute to end.
+	BatchLoads int
 
 	log    *Log
 	ledger tabledb.Publications
@@ -33,11 +34,13 @@ type Publisher struct {
 	turns sync.Map
 	// stuck has, by table, the published position at which AwaitDue last gave up.
 	stuck sync.Map
-	looks singleflight.Group
+	// urgent has an urgentLoad for each table.
+	urgent sync.Map
+	looks  singleflight.Group
 }
 
 func newPublisher(l *Log) *Publisher {
-	return &Publisher{log: l, ledger: tabledb.Publications{Ledger: l.Ledger}}
+	return &Publisher{BatchLoads: batchLoads, log: l, ledger: tabledb.Publications{Ledger: l.Ledger}}
 }
 
 // A Standing is a table as the site's log has it, and as the ledger had it no earlier than the gate's Floor.
@@ -47,11 +50,13 @@ type Standing struct {
 	Grant tabledb.Grant
 
 	ledgerEra uint64
+	urgent    *urgentLoad
 }
 
 // Read needs no other site, unless this one has no member of the ledger that is up to date.
 func (p *Publisher) Read(ctx context.Context, table string) (s Standing, err error) {
-	s.ledgerEra = p.log.Ledger.Voters.Era()
+	urgent, _ := p.urgent.LoadOrStore(table, new(urgentLoad))
+	s.ledgerEra, s.urgent = p.log.Ledger.Voters.Era(), urgent.(*urgentLoad)
 	if s.Tail, err = p.log.Read(ctx, table); err != nil {
 		return s, err
 	}
@@ -71,12 +76,8 @@ func (s Standing) HasNews() bool {
 		s.Tail.Changed > s.Grant.Published && (!tabledb.ShowsOwed(s.Table, s.Grant.Site, s.Tail.Owed) || opens != s.Grant.Opening && s.Tail.Gate.Load == "")
 }
 
-// Flush returns once the ledger has all that the log had of a table at the call.
-func (p *Publisher) Flush(ctx context.Context, table string) error {
-	return p.FlushUpTo(ctx, table, math.MaxInt64)
-}
-
-// FlushUpTo leaves the loads after a position for a later batch, unless there is news.
+// FlushUpTo leaves the loads after a position for a later batch, unless there is news and no backlog.
+// It gives ErrBehind if it is asked for the WholeTail of a backlog.
 func (p *Publisher) FlushUpTo(ctx context.Context, table string, last piece.Position) error {
 	turn, _ := p.turns.LoadOrStore(table, core.NewLatch())
 	if err := turn.(core.Latch).Lock(ctx); err != nil {
@@ -100,7 +101,9 @@ func (p *Publisher) FlushUpTo(ctx context.Context, table string, last piece.Posi
 		}
 		s.Grant.Published = max(s.Grant.Published, published) // the nearest member may not have the last write yet
 		loads := s.Unpublished()
-		if !s.HasNews() {
+		if behind := p.IsBacklog(loads); behind && last == WholeTail {
+			return ErrBehind
+		} else if behind || !s.HasNews() {
 			if loads = loads[:max(0, len(loads)-len(s.Tail.After(last)))]; len(loads) == 0 {
 				return nil
 			}
@@ -202,42 +205,3 @@ func (p *Publisher) changeGate(ctx context.Context, id, name string, change func
 func (p *Publisher) Resume(ctx context.Context, table string) error {
 	return p.ledger.Resume(ctx, table)
 }
-
-// Trim deletes the records that a grant had published. No job may need them.
-func (p *Publisher) Trim(ctx context.Context, id string, g tabledb.Grant) error {
-	table, err := p.ledger.Table(ctx, id, g.Written)
-	if err != nil {
-		return err
-	}
-	return p.log.Change(ctx, id, func(t *tabledb.LogTxn) error {
-		tail, err := t.Tail()
-		if err != nil {
-			return err
-		}
-		head := tail.LogHead
-		head.Events = tabledb.Except(head.Events, func(e tabledb.Event) bool { return e.At <= g.Published })
-		old := tail.Loads[:min(len(tail.Loads)-len(tail.After(g.Published)), trimmedAtOnce)]
-		var ended []piece.Owner
-		for _, load := range old {
-			t.Trim(load)
-			if _, published := table.Load(load.ID); !published { // but in a batch
-				ended = append(ended, load.ID)
-			}
-			head.Gate.Trimmed = load.Positions.Last
-		}
-		batches, err := tabledb.TrimBatches(t.Txn.Txn, table.Id, g.Published)
-		if err != nil {
-			return err
-		}
-		head.Gate.MergedBefore = tabledb.NoteMerged(t.Txn.Txn, table.Id, head.Gate.MergedBefore, append(ended, batches...))
-		if len(t.Writes) > 0 || len(head.Events) < len(tail.Events) {
-			head.Gate = following(head.Gate, g)
-			tabledb.ForgetExpired(t.Txn.Txn, table.Head)
-			t.PutHead(tail.Name, head)
-		}
-		return nil
-	})
-}
-
-// trimmedAtOnce is several minutes of the busiest site's loads.
-const trimmedAtOnce = 8192

@@ -89,11 +89,12 @@ func (bs Batches) put(ctx context.Context, table string, b Batched) error {
 }
 
 // TrimBatches ends the batches that can no longer be published, whether or not they have been. The change must raise the gate's
-// Floor to where the ledger has that position.
-func TrimBatches(t *kv.Txn, table string, published piece.Position) (ended []piece.Owner, _ error) {
+// Floor to where the ledger has that position. It spares those in the spans that jobs read.
+func TrimBatches(t *kv.Txn, table string, published piece.Position, held ...Span) (ended []piece.Owner, _ error) {
 	all, err := BatchesIn(t, table)
 	for _, b := range all {
-		if b.Members[0] <= published {
+		isHeld := func(s Span) bool { return s.Has(b.Members[0]) && s.Has(b.Members[len(b.Members)-1]) }
+		if b.Members[0] <= published && !slices.ContainsFunc(held, isHeld) {
 			t.Delete(batchKey(table, b.ID))
 			ended = append(ended, b.ID)
 		}

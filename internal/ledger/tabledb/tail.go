@@ -89,6 +89,18 @@ func (t Tail) After(position piece.Position) []Load {
 	return t.Loads[committedBy(t.Loads, int64(position)):]
 }
 
+// A Span is the part of a site's log after one position, up to and with another.
+type Span struct{ After, End piece.Position }
+
+// Has reports whether a position lies in it.
+func (s Span) Has(at piece.Position) bool { return s.After < at && at <= s.End }
+
+// Within gives the loads that were confirmed in a span.
+func (t Tail) Within(s Span) []Load {
+	loads := t.After(s.After)
+	return slices.Clip(loads[:committedBy(loads, int64(s.End))])
+}
+
 // OpenedAt is where in its site's log an open load began.
 func (l Load) OpenedAt() piece.Position { return piece.Position(l.created) }
 
@@ -138,15 +150,14 @@ func (in *Intake) Site() piece.Site { return in.Ledger.Self.Node().Site() }
 type tailMirror struct {
 	latch core.Latch
 	debts *core.Mirror[debtPage]
+	twins twinSearch
+	files filesIndex
 
 	mu sync.Mutex
 	// index has so many published loads, which are those of a version, and then a tail.
 	index     *indexBuilder
 	published int
 	version   int64
-	// compared says that FindTwins has compared the loads up to a position with a version, and comparedAfter was the head's Failed then.
-	compared      moment
-	comparedAfter piece.Position
 	// These are for briefOwed.
 	owed, owedInBrief []string
 }
@@ -155,7 +166,7 @@ func (in *Intake) mirrorOf(id string) *tailMirror {
 	if m, ok := in.mirrors.Get(id); ok {
 		return m
 	}
-	m := &tailMirror{latch: core.NewLatch(), debts: newDebtMirror(id)}
+	m := &tailMirror{latch: core.NewLatch(), debts: newDebtMirror(id), twins: twinSearch{latch: core.NewLatch()}}
 	if earlier, ok, _ := in.mirrors.PeekOrAdd(id, m); ok {
 		return earlier
 	}

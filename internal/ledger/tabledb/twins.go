@@ -5,43 +5,107 @@ package tabledb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"braid/internal/base/piece"
+	"braid/internal/ledger/core"
 )
 
-// FindTwins compares the loads in the site's log with what other sites had published before them. Two sites may each confirm a file
-// before they hear of the other. It reports whether the log has a debt that the tail lacks. It must come before a load is trimmed, and before a job reads it.
+// comparedAtOnce is the most loads whose comparison is lost when a caller gives up.
+const comparedAtOnce = 1024
+
+// A twinSearch is how far a node has compared a table's log with the other sites' loads. All its jobs share that.
+type twinSearch struct {
+	// latch guards the rest, and makes callers wait for each other's work instead of repeating it.
+	latch core.Latch
+	// The loads up to done's position have been compared with its version.
+	done moment
+	// failed and readAt are the Failed and the Position of the tail that it last went by.
+	failed, readAt piece.Position
+}
+
+// FindTwins compares the loads in the site's log with what other sites had published before them. It reports whether
+// the log has a debt that the tail lacks. It must come before a load is trimmed, and before a job reads it.
 // A job names the sites that it leaves out, whose lists of files may be out of reach.
 func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History, leftOut ...piece.Site) (found bool, _ error) {
-	m, isExcused := in.mirrorOf(h.Id), func(l Load) bool { return l.Appends || slices.Contains(tail.Twinned, l.Positions.Last) }
-	m.mu.Lock()
-	done, failed := m.compared, m.comparedAfter
-	if m.mu.Unlock(); tail.Failed < failed && tail.Position < done.position { // another call may have recorded a debt since this tail was read
+	search := &in.mirrorOf(h.Id).twins
+	if err := search.latch.Lock(ctx); err != nil {
+		return false, err
+	}
+	defer search.latch.Unlock()
+	if tail.Failed < search.failed && tail.Position < search.readAt { // another call has recorded a debt since
 		return true, nil
 	}
-	fresh := tail.After(done.position)
-	twins, err := in.twinsOf(ctx, h, Except(fresh, isExcused), 0, leftOut)
-	if err == nil && h.Version > done.version {
-		var more []twin
-		more, err = in.twinsOf(ctx, h, Except(tail.Loads[:len(tail.Loads)-len(fresh)], isExcused), done.version, leftOut)
-		twins = append(twins, more...)
-	}
-	if err != nil {
+	done := search.done
+	compare := func(loads []Load, after int64, next moment) (bool, error) {
+		isExcused := func(l Load) bool { return l.Appends || slices.Contains(tail.Twinned, l.Positions.Last) }
+		twins, err := in.twinsOf(ctx, h, Except(loads, isExcused), after, leftOut)
+		if err == nil && len(twins) > 0 {
+			err = in.Change(ctx, h.Id, func(t *LogTxn) error { return t.oweTwins(twins) })
+			return err == nil, err
+		} else if err == nil && len(leftOut) == 0 {
+			search.done, search.failed, search.readAt = next, tail.Failed, tail.Position
+		}
 		return false, err
-	} else if len(twins) > 0 {
-		err = in.Change(ctx, h.Id, func(t *LogTxn) error { return t.oweTwins(twins) })
-		return err == nil, err
-	} else if len(leftOut) > 0 {
-		return false, nil
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	// Another call may have gone further, but each of these is true by itself.
-	m.compared, m.comparedAfter = moment{h.Version, tail.Position}, tail.Failed
+	fresh := tail.After(done.position)
+	if h.Version > done.version {
+		others := in.othersSince(h, done.version, leftOut)
+		suspects := in.suspects(ctx, tail.Loads[:len(tail.Loads)-len(fresh)], others)
+		found, err := compare(suspects, done.version, moment{h.Version, min(done.position, tail.Position)})
+		if found || err != nil {
+			return found, err
+		}
+	}
+	for some := range slices.Chunk(fresh, comparedAtOnce) {
+		if found, err := compare(some, 0, moment{h.Version, some[len(some)-1].Positions.Last}); found || err != nil {
+			return found, err
+		}
+	}
 	return false, nil
 }
+
+// othersSince gives the loads that other sites have published after a version.
+func (in *Intake) othersSince(h History, version int64, leftOut []piece.Site) []Load {
+	return Except(recentLoads(h.Latest(), version), func(l Load) bool {
+		return l.Origin() == in.Site() || l.Since <= version || slices.Contains(leftOut, l.Site)
+	})
+}
+
+// suspects has each of the log's loads that has the bytes of a file of some others, and seldom another.
+// It takes a list that it cannot read to have any bytes.
+func (in *Intake) suspects(ctx context.Context, loads, others []Load) (found []Load) {
+	if len(loads) == 0 || len(others) == 0 {
+		return nil
+	}
+	marks := map[uint32]bool{}
+	for _, other := range Except(others, Load.IsAttached) {
+		for _, mark := range slices.Concat(other.Marks, other.Contents) {
+			marks[mark] = true
+		}
+		if len(other.Marks) == mostMarks && len(other.Contents) == 0 {
+			hashes, err := in.Ledger.knownHashes(ctx, other, false)
+			if err != nil {
+				return loads
+			}
+			for _, hash := range hashes {
+				marks[markOfHash(hash)] = true
+			}
+		}
+	}
+	for i := range loads {
+		hashes, err := in.hashesOf(ctx, &loads[i])
+		if err != nil || slices.ContainsFunc(hashes, func(hash uint64) bool { return marks[markOfHash(hash)] }) {
+			found = append(found, loads[i])
+		}
+	}
+	return found
+}
+
+// markOfHash gives a source's contentMark from its contentHash.
+func markOfHash(hash uint64) uint32 { return uint32(hash >> 32) }
 
 // A twin is a file of one of the log's loads that another site has loaded too.
 type twin struct {
@@ -55,7 +119,8 @@ func (t *LogTxn) oweTwins(twins []twin) error {
 	if twins = Except(twins, func(tw twin) bool { return slices.Contains(head.Twinned, tw.load) }); len(twins) == 0 {
 		return nil
 	}
-	head.Twinned = Except(head.Twinned, func(p piece.Position) bool { return p <= head.Gate.Trimmed })
+	inLog := Tail{Loads: t.log.Committed}
+	head.Twinned = Except(head.Twinned, func(p piece.Position) bool { return len(inLog.Within(Span{p - 1, p})) == 0 })
 	var partitions []string
 	for _, tw := range twins {
 		head.Twinned, partitions = append(head.Twinned, tw.load), append(partitions, tw.partition)
@@ -75,15 +140,17 @@ func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared
 		}
 	}
 	seen = max(seen, compared)
-	others := Except(recentLoads(now, seen), func(l Load) bool {
-		return l.Origin() == in.Site() || l.Since <= seen || slices.Contains(leftOut, l.Site)
-	})
+	others := in.othersSince(h, seen, leftOut)
 	if len(others) == 0 {
 		return nil, nil
 	}
 	offer, brought := Offer{types: typesOf(now)}, map[piece.ID]*Load{}
 	for i, load := range loads {
-		for _, s := range in.filesWithRows(ctx, load) {
+		files, err := in.filesWithRows(ctx, load)
+		if err != nil && publishedIn(h, &load) != 0 { // one that has been dropped is nobody's twin
+			return nil, err
+		}
+		for _, s := range files {
 			offer.Sources, brought[s.content()] = append(offer.Sources, s), &loads[i]
 		}
 	}
@@ -101,25 +168,51 @@ func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared
 	return twins, ctx.Err()
 }
 
-// filesWithRows passes over a list that is lost, which must not hold up the other loads. It checks no signature, since
-// the load is of this site's own log, and a dark site's tail has tens of thousands.
-func (in *Intake) filesWithRows(ctx context.Context, load Load) []Source {
-	sources, _ := in.Ledger.readSources(ctx, load)
-	return Except(sources, func(s Source) bool { return s.Fingerprint.Empty || s.Fingerprint.Content == piece.ID{} })
+// filesWithRows checks no signature, since the load is of this site's own log, and a dark site's tail has tens of
+// thousands.
+func (in *Intake) filesWithRows(ctx context.Context, load Load) ([]Source, error) {
+	sources, err := in.Ledger.readSources(ctx, load)
+	return Except(sources, func(s Source) bool { return s.Fingerprint.Empty || s.Fingerprint.Content == piece.ID{} }), err
+}
+
+// IsUnreadList reports whether an error says that no site has given a load's list of files. It names the remedy.
+func IsUnreadList(err error) bool { return errors.As(err, new(unreadSources)) }
+
+// hashesOf reads the list of one of the log's loads only the first time. Do not change what it gives.
+func (in *Intake) hashesOf(ctx context.Context, load *Load) (hashes []uint64, _ error) {
+	known, key := &in.Log.MirrorOf(TableOfLoad(load.ID)).contents, contentsKey{load: load.ID}
+	if hashes, found := known.Load(key); found {
+		return hashes.([]uint64), nil
+	}
+	files, err := in.filesWithRows(ctx, *load)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range files {
+		hashes = append(hashes, s.contentHash())
+	}
+	known.Store(key, hashes)
+	return hashes, nil
 }
 
 // Contents has a hash of the bytes of each file of some of the log's loads, but for those that were loaded with --append.
 // A job's driver compares the sites' with each other, since FindTwins sees no other site's tail.
-func (in *Intake) Contents(ctx context.Context, loads []Load) (hashes []uint64, _ error) {
-	for _, load := range loads {
-		if load.Appends {
-			continue
-		}
-		for _, s := range in.filesWithRows(ctx, load) {
-			hashes = append(hashes, s.contentHash())
+func (in *Intake) Contents(ctx context.Context, table string, loads []Load) (all []uint64, _ error) {
+	latch := in.mirrorOf(table).twins.latch
+	if err := latch.Lock(ctx); err != nil {
+		return nil, err
+	}
+	defer latch.Unlock()
+	for i := range loads {
+		if !loads[i].Appends {
+			hashes, err := in.hashesOf(ctx, &loads[i])
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, hashes...)
 		}
 	}
-	return hashes, ctx.Err()
+	return all, nil
 }
 
 // publishedIn gives the version in which a load of the log came into the ledger, or 0 if it has been dropped since.

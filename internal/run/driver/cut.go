@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +60,8 @@ type cutQuestion struct {
 	Twinned string
 	// LeftOut are the sites of which the job reads no rows.
 	LeftOut []piece.Site
+	// Sole names the tables of which no other site makes a cut, so that the driver has no files to compare.
+	Sole []string
 }
 
 // A cutAnswer has the Cuts, unless it has Outdated or Why.
@@ -95,6 +96,9 @@ func questionFor(site piece.Site, j ledger.Job, pinned []tabledb.Table) cutQuest
 		pin := tabledb.Pin{Table: table.Name, Version: table.Version, CutName: cmp.Or(table.CutName, string(j.Attempt))}
 		if slices.Contains(table.Grants.Sites(), site) {
 			pin.Published = map[piece.Site]piece.Position{site: table.Grants.Of(site).Published}
+			if len(table.Grants.Sites()) == 1 {
+				q.Sole = append(q.Sole, table.Name)
+			}
 		}
 		q.Pins = append(q.Pins, pin)
 	}
@@ -149,7 +153,7 @@ func (c cutter) answer(ctx context.Context, q *cutQuestion) (*cutAnswer, error) 
 		all.Go(func() error { return cmp.Or(cuts[i].run(ctx), cuts[i].listContents(ctx), cuts[i].noteRejects(ctx)) })
 	}
 	if err := all.Wait(); err != nil {
-		return nil, err
+		return c.explain(err)
 	}
 	answer := cutAnswer{Contents: map[string][]uint64{}}
 	var lacks []MissingInput
@@ -182,6 +186,8 @@ type cutting struct {
 	pin       tabledb.Pin
 	site      piece.Site
 	judgement judgement
+	// pinned are the tables of the question's pins, once they have been read.
+	pinned []tabledb.Table
 
 	// These are of its last look.
 	cut      sitelog.Cut
@@ -204,10 +210,7 @@ func (c *cutting) run(ctx context.Context) error {
 		} else if err != nil || len(c.lacks.delays) == 0 {
 			return err
 		}
-		waited, limit := time.Since(began), firstWord
-		if strings.Contains(c.Told, c.lacks.Why()) {
-			limit = lastWord
-		}
+		waited, limit := time.Since(began), c.patience(c.lacks.Why())
 		if waited >= limit {
 			return nil
 		}
@@ -227,9 +230,11 @@ func (c *cutting) look(ctx context.Context) (err error) {
 	after, hasShare := c.pin.Published[c.site]
 	if c.lacks = (MissingInput{}); c.Twinned == c.pin.Table {
 		c.outdated = true
-		return c.book.Log.Publisher.Flush(ctx, c.tail.ID)
+		return c.flush(ctx)
 	} else if c.cut.Made || c.Heard {
 		return c.lookAgain(ctx, hasShare)
+	} else if err := c.yieldToMerges(ctx); err != nil {
+		return err
 	} else if err := c.findTwins(ctx); err != nil {
 		return err
 	}
@@ -254,7 +259,7 @@ func (c *cutting) look(ctx context.Context) (err error) {
 		}
 	}
 	if c.outdated {
-		return c.book.Log.Publisher.Flush(ctx, c.tail.ID)
+		return c.flush(ctx)
 	} else if c.cut.Made = true; !hasShare {
 		return nil
 	}
@@ -275,12 +280,12 @@ func (c *cutting) lookAgain(ctx context.Context, hasShare bool) error {
 
 // latest reads the table as of the newest revision that the log has gone by. One that is not there has only its name.
 func (c *cutting) latest(ctx context.Context) (table tabledb.Table, err error) {
+	judged := c.book.Log.NewestJudged(c.tail)
 	for _, from := range []*ledger.Ledger{c.book.Local(), c.book} {
 		table, err = from.Table(ctx, c.pin.Table)
-		isNewer := func(l tabledb.Load) bool { return l.Judged > table.Version }
 		if errors.Is(err, core.ErrNotFound) {
 			return tabledb.Table{Name: c.pin.Table}, nil
-		} else if err != nil || table.Version >= c.pin.Version && table.ReadAt >= c.tail.Gate.Floor && !slices.ContainsFunc(c.tail.Loads, isNewer) {
+		} else if err != nil || table.Version >= c.pin.Version && table.ReadAt >= c.tail.Gate.Floor && table.Version >= judged {
 			break
 		}
 	}
@@ -289,11 +294,14 @@ func (c *cutting) latest(ctx context.Context) (table tabledb.Table, err error) {
 
 // inspection gives what the planner needs. The cut's own table is the first.
 func (c *cutting) inspection(ctx context.Context) (in Inspection, tables []tabledb.Table, _ error) {
-	pinned, err := c.book.Pinned(ctx, c.Pins...)
-	if err != nil {
-		return in, nil, err
+	if c.pinned == nil {
+		pinned, err := c.book.Pinned(ctx, c.Pins...)
+		if err != nil {
+			return in, nil, err
+		}
+		c.pinned = pinned
 	}
-	for _, table := range pinned {
+	for _, table := range c.pinned {
 		if table.Name == c.pin.Table {
 			tables = slices.Insert(tables, 0, table)
 		} else {
@@ -320,10 +328,14 @@ func (c *cutting) findLacks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	table = tabledb.WithTail(table, c.tail.Loads)
+	committed := c.book.Log.LoadsRepeating(table, c.tail, c.unsettledLoads())
 	table.Loading, table.FailedLoads = c.tail.Open, []tabledb.FailedLoad{c.tail.Owed}
-	table.FailedLoads[0].Site, table.FailedLoads[0].Since = c.site, table.Version
-	failed, asked := table.OpenFailedLoads(), partitionsOf(table.Loading...)
+	table.FailedLoads[0].Site, table.FailedLoads[0].Since = c.site, table.Version+1
+	asked := slices.Compact(slices.Sorted(slices.Values(partitionsOf(table.Loading...))))
+	if slices.ContainsFunc(slices.Concat(asked, c.tail.Owed.Partitions), table.Retention.HasExpired) {
+		table = tabledb.WithTail(table, c.tail.Loads) // whose partitions may show that the retention goes by a second date
+	}
+	failed := table.OpenFailedLoads()
 	for _, debts := range failed {
 		asked = append(asked, debts.Partitions...)
 	}
@@ -335,9 +347,21 @@ func (c *cutting) findLacks(ctx context.Context) error {
 		}
 		c.lacks.noteFailedLoads(table, failed, read, in.sites.standing)
 		c.cut.Owed, c.cut.Doubled = c.cut.Owed || len(c.lacks.delays) > 0, c.cut.Doubled || c.lacks.hasDoubles()
-		c.lacks.noteOpenLoads(table, c.site, c.cut.Awaited, read)
+		c.lacks.noteOpenLoads(table, committed, c.site, c.cut.Awaited, read)
 	})
 	return c.judgement.settle(ctx, in, tables, &q)
+}
+
+// unsettledLoads gives the Files of the open and the awaited loads, by their ids.
+func (c *cutting) unsettledLoads() map[piece.Owner]piece.ID {
+	files := make(map[piece.Owner]piece.ID, len(c.tail.Open))
+	for _, load := range c.cut.Awaited {
+		files[load.ID] = load.Files
+	}
+	for i := range c.tail.Open {
+		files[c.tail.Open[i].ID] = c.tail.Open[i].Files
+	}
+	return files
 }
 
 // findEnd sets the cut's end, or finds the pin outdated.

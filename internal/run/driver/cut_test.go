@@ -252,7 +252,7 @@ func TestACutStaysForAsLongAsAJobMayReadIt(t *testing.T) {
 	if left := sweep(old); left != 2 || n.rowsPinnedBy(j) != "12 and 2" {
 		t.Errorf("%d cuts are left, and the next attempt reads %s rows", left, n.rowsPinnedBy(j))
 	}
-	if oldest := sure(ledger.OldestTail(ctx, n.Ledger, "T", "a")); oldest != j.Pin[0].Published["a"] {
+	if oldest := sure(ledger.TailsPinned(ctx, n.Ledger, "T", "a"))[j.Pin[0].CutName]; oldest != j.Pin[0].Published["a"] {
 		t.Errorf("the log may lose its loads up to %d", oldest)
 	}
 	sure(n.Ledger.Cancel(ctx, j.Attempt, "enough"))

@@ -125,29 +125,70 @@ func openLoads(table tabledb.Table, reached []string) (open []sitelog.AwaitedLoa
 // noteOpenLoads holds the job for the awaited loads of a site that have not arrived. One has arrived once the site has committed the same
 // files, in that load or in another try at it, or has sealed its partitions. Other files, however much later, prove nothing.
 // One that has ended without arriving left a debt in the same write.
-func (v *MissingInput) noteOpenLoads(table tabledb.Table, site piece.Site, awaited []sitelog.AwaitedLoad, reached []string) {
-	brings := func(load sitelog.AwaitedLoad) func(tabledb.Load) bool {
-		return func(l tabledb.Load) bool {
-			return l.ID == load.ID || l.Repeats(load.ID, load.Files) && loadedAt(l) == site
-		}
-	}
-	hasArrived := func(load sitelog.AwaitedLoad) bool { return slices.ContainsFunc(table.Loads, brings(load)) }
+// The committed loads need only be those that may be or repeat an awaited or an open one.
+func (v *MissingInput) noteOpenLoads(table tabledb.Table, committed []tabledb.Load, site piece.Site, awaited []sitelog.AwaitedLoad, reached []string) {
+	arrived, open := indexLoads(committed, site), indexLoads(table.Loading, site)
+	hasArrived := func(load sitelog.AwaitedLoad) bool { return len(arrived.bringing(load)) > 0 }
 	var owed []string // a search may since have shown that it has nothing which the job reads, or it may have been forgone
 	for _, load := range awaited {
-		for _, open := range table.Loading {
-			// A job that first looked during the search knows only the announcement, which leaves no debt once its real load has begun.
-			began := open.Announcement == load.ID && !hasArrived(sitelog.AwaitedLoad{ID: open.ID, Files: open.Files})
-			if (began || brings(load)(open)) && !hasArrived(load) {
-				owed = append(owed, datesAmong(partitionsOf(open), reached)...)
+		if hasArrived(load) {
+			continue
+		}
+		for _, bringer := range open.bringing(load) {
+			owed = append(owed, partitionsOf(*bringer)...)
+		}
+		// A job that first looked during the search knows only the announcement, which leaves no debt once its real load has begun.
+		for _, begun := range open.byAnnouncement[load.ID] {
+			if !hasArrived(sitelog.AwaitedLoad{ID: begun.ID, Files: begun.Files}) {
+				owed = append(owed, partitionsOf(*begun)...)
 			}
 		}
 	}
+	owed = datesAmong(slices.Compact(slices.Sorted(slices.Values(owed))), reached)
 	d := delay{table: table.Name, site: site, lack: loading}
-	d.partitions = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owed))), table.SealedAt(site))
+	d.partitions = slices.DeleteFunc(owed, table.SealedAt(site))
 	if !table.Retention.Reopened { // or else the load brings them back
 		d.partitions = slices.DeleteFunc(d.partitions, table.OwedInVain())
 	}
 	if len(d.partitions) > 0 {
 		v.delays = append(v.delays, d)
 	}
+}
+
+// A loadIndex finds some loads by their ids, and by their commands. It finds only one site's by their files.
+type loadIndex struct {
+	byID           map[piece.Owner]*tabledb.Load
+	byFiles        map[piece.ID][]*tabledb.Load
+	byAnnouncement map[piece.Owner][]*tabledb.Load
+}
+
+func indexLoads(loads []tabledb.Load, site piece.Site) loadIndex {
+	x := loadIndex{
+		byID:           make(map[piece.Owner]*tabledb.Load, len(loads)),
+		byFiles:        make(map[piece.ID][]*tabledb.Load, len(loads)),
+		byAnnouncement: map[piece.Owner][]*tabledb.Load{},
+	}
+	for i := range loads {
+		load := &loads[i]
+		if x.byID[load.ID] = load; loadedAt(*load) == site {
+			x.byFiles[load.Files] = append(x.byFiles[load.Files], load)
+		}
+		if load.Announcement != "" {
+			x.byAnnouncement[load.Announcement] = append(x.byAnnouncement[load.Announcement], load)
+		}
+	}
+	return x
+}
+
+// bringing gives the awaited load itself, and the other tries at it.
+func (x loadIndex) bringing(awaited sitelog.AwaitedLoad) (loads []*tabledb.Load) {
+	if load := x.byID[awaited.ID]; load != nil {
+		loads = append(loads, load)
+	}
+	for _, load := range x.byFiles[awaited.Files] {
+		if load.ID != awaited.ID && load.Repeats(awaited.ID, awaited.Files) {
+			loads = append(loads, load)
+		}
+	}
+	return loads
 }

@@ -72,7 +72,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 			standing := func(piece.Site) mesh.Standing { return s }
 			v.noteFailedLoads(c.table, c.table.OpenFailedLoads(), failed[0].Partitions, standing)
 			if s != mesh.Removed { // such a site is not asked
-				v.noteOpenLoads(c.table, "c", []sitelog.AwaitedLoad{awaited}, []string{day})
+				v.noteOpenLoads(c.table, c.table.Loads, "c", []sitelog.AwaitedLoad{awaited}, []string{day})
 			}
 			return v.delays
 		}
@@ -137,7 +137,7 @@ func TestAJobThatAwaitsAnAnnouncementAwaitsTheLoadThatItBegan(t *testing.T) {
 		open.Announcement = c.command
 		table := tabledb.Table{Name: "t", Loading: []tabledb.Load{open}, Loads: []tabledb.Load{c.committed}}
 		var v MissingInput
-		if v.noteOpenLoads(table, "c", awaited, []string{day}); (v.Why() != "") != c.waits {
+		if v.noteOpenLoads(table, table.Loads, "c", awaited, []string{day}); (v.Why() != "") != c.waits {
 			t.Errorf("%s: the job waits for %q", name, v.Why())
 		}
 	}

@@ -104,7 +104,7 @@ func (c cutter) activity(ctx context.Context, table *string) (*activity, error) 
 	tail, err := c.book.Log.Read(ctx, tabledb.TableID(*table))
 	at := activity{Newest: tail.Gate.Trimmed, Open: len(tail.Open) > 0, Steady: isSteady(tail.Loads, c.book.Latest())}
 	if len(tail.Loads) > 0 {
-		at.Newest = tail.Loads[len(tail.Loads)-1].Positions.Last
+		at.Newest = max(at.Newest, tail.Loads[len(tail.Loads)-1].Positions.Last)
 	}
 	return &at, err
 }

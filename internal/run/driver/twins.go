@@ -9,6 +9,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"braid/internal/base/piece"
@@ -46,8 +47,8 @@ func (c *cutting) mayHaveDroppedTwin(ctx context.Context) (bool, error) {
 }
 
 func (c *cutting) listContents(ctx context.Context) (err error) {
-	if !c.outdated && c.cut.End > c.cut.After {
-		c.contents, err = c.book.Log.Contents(ctx, c.cut.LoadsIn(c.tail))
+	if !c.outdated && c.cut.End > c.cut.After && !slices.Contains(c.Sole, c.pin.Table) {
+		c.contents, err = c.book.Log.Contents(ctx, c.tail.ID, c.cut.LoadsIn(c.tail))
 	}
 	return err
 }

@@ -17,11 +17,7 @@ import (
 	"braid/internal/ledger/tabledb"
 )
 
-const (
-	// mostMembers are merged without waiting for the minute to end. Their list of files is some 100 KB.
-	mostMembers = 512
-	mergeLimit  = time.Minute
-)
+const mergeLimit = time.Minute
 
 // A batcher belongs to one table's worker.
 type batcher struct {
@@ -31,6 +27,17 @@ type batcher struct {
 	done  atomic.Int64
 	// waiting is of the first load that it has yet to merge, and idle of the last.
 	waiting, idle spell[piece.Position]
+	resumed       bool
+}
+
+// resume goes on from the batches that an earlier lead has left.
+func (b *batcher) resume(ctx context.Context, table string) (err error) {
+	if !b.resumed {
+		b.begun, err = b.term.Ledger.Log.Publishing.Merged(ctx, table)
+		b.done.Store(int64(b.begun))
+		b.resumed = err == nil
+	}
+	return err
 }
 
 // see begins to merge the loads that have waited long enough, unless it is still merging earlier ones.
@@ -40,6 +47,7 @@ func (b *batcher) see(s sitelog.Standing) {
 	if len(loads) > 0 {
 		first, last = loads[0].Positions.First, loads[len(loads)-1].Positions.Last
 	}
+	mostMembers := b.term.Ledger.Log.Publishing.BatchLoads
 	waited, idled := b.waiting.see(first), b.idle.see(last)
 	isDue := waited >= sitelog.PublishedWithin || idled >= s.Lull() || len(loads) >= mostMembers
 	if !isDue || piece.Position(b.done.Load()) < b.begun {

@@ -3,7 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"braid/internal/base/piece"
@@ -23,6 +23,11 @@ const (
 	mostDoublings = 3
 	// trimEvery spaces out the writes that every commit under way loses to.
 	trimEvery = 10 * time.Second
+	// longestWait is for a load whose merge never ends.
+	longestWait = sitelog.PublishedWithin + mergeLimit
+	// longestUncut is how long the log keeps its published loads for a job that has no cut, as one that waits for a debt.
+	// After that the job starts again when it gets its answer, which costs less than to read all those in the log.
+	longestUncut = 5 * time.Minute
 )
 
 // A worker looks after one table.
@@ -40,6 +45,8 @@ type worker struct {
 	// marks has the grant as it was first seen with each position, the oldest first.
 	marks   []mark
 	trimmed time.Time
+	// uncut says since when it has seen each job's pin without a cut, by the cut's name.
+	uncut map[string]time.Time
 }
 
 type mark struct {
@@ -72,6 +79,9 @@ func (w *worker) round(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	w.name, w.isBusy = s.Tail.Name, s.IsBusy(w.Ledger.Latest())
+	if err := w.batcher.resume(ctx, w.table); err != nil {
+		return 0, err
+	}
 	w.batcher.see(s)
 	defer w.batcher.keepSeeing(ctx, w.table)()
 	if err := cmp.Or(w.publish(ctx, s), w.reopen(ctx, s)); err != nil {
@@ -92,10 +102,12 @@ func (w *worker) publish(ctx context.Context, s sitelog.Standing) error {
 		first = loads[0].Positions.First
 	}
 	p, merged := w.Ledger.Log.Publishing, piece.Position(w.batcher.done.Load())
-	switch waited := w.waiting.see(first); {
-	case !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || waited > sitelog.PublishedWithin+mergeLimit:
-		return p.Flush(ctx, w.table)
-	case first != 0 && first <= merged:
+	if waited := w.waiting.see(first); !s.IsInStep() || s.IsDue(w.Ledger.Latest()) || waited > longestWait {
+		if err := p.FlushUpTo(ctx, w.table, sitelog.WholeTail); !errors.Is(err, sitelog.ErrBehind) {
+			return err
+		}
+	}
+	if first != 0 && first <= merged {
 		return p.FlushUpTo(ctx, w.table, merged)
 	}
 	return nil
@@ -136,16 +148,31 @@ func (w *worker) trim(ctx context.Context, s sitelog.Standing) error {
 		return nil
 	}
 	w.trimmed = time.Now()
-	oldest, err := ledger.OldestTail(ctx, w.Ledger, s.Tail.Name, s.Grant.Site)
+	held, err := w.heldSpans(ctx, s)
 	if err != nil {
 		return err
 	}
-	n := slices.IndexFunc(w.marks, func(m mark) bool { return isRecent(m) || m.Published > oldest })
-	if n < 0 {
-		n = len(w.marks)
-	} else if n == 0 {
-		return nil
+	for len(w.marks) > 1 && !isRecent(w.marks[1]) {
+		w.marks = w.marks[1:]
 	}
-	w.marks = w.marks[n-1:]
-	return w.Ledger.Log.Publishing.Trim(ctx, w.table, w.marks[0].Grant)
+	return w.Ledger.Log.Publishing.Trim(ctx, w.table, w.marks[0].Grant, held...)
+}
+
+// heldSpans gives the parts of the log that open jobs read. One that has no cut yet may read all that follows its pin.
+func (w *worker) heldSpans(ctx context.Context, s sitelog.Standing) (held []tabledb.Span, _ error) {
+	pinned, err := ledger.TailsPinned(ctx, w.Ledger, s.Tail.Name, s.Grant.Site)
+	if err != nil {
+		return nil, err
+	}
+	cuts, err := sitelog.CutsOf(w.Ledger.Log).Spans(ctx, w.table)
+	uncut := map[string]time.Time{}
+	for name, after := range pinned {
+		if span, made := cuts[name]; made {
+			held = append(held, span)
+		} else if uncut[name] = cmp.Or(w.uncut[name], time.Now()); time.Since(uncut[name]) < longestUncut {
+			held = append(held, tabledb.Span{After: after, End: sitelog.WholeTail})
+		}
+	}
+	w.uncut = uncut
+	return held, err
 }
