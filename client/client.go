@@ -141,18 +141,30 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 			return fmt.Errorf("no node could answer for %v: %w", patience, err)
 		}
 		if failures%len(c.nodes) == 0 {
-			select {
-			case <-ctx.Done():
+			if !sleep(ctx, pause) {
 				return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
-			case <-time.After(pause/2 + rand.N(pause)): // so that clients that failed together do not return together
 			}
 			pause = min(2*pause, longestPause)
 		}
 	}
 }
 
-// mostTurnedBack is how often a call is sent again at once because others have overtaken it. After that it counts against the client's patience.
+// sleep lasts about so long, so that clients that failed together do not return together. It reports false if the
+// context ends first.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pause/2 + rand.N(pause)):
+		return true
+	}
+}
+
+// mostTurnedBack is how often a call is sent again at once because others have overtaken it. After that it pauses first.
 const mostTurnedBack = 8
+
+// patienceInQueue multiplies the patience for such a call, since a node does answer it, and others go before it.
+const patienceInQueue = 10
 
 // ask makes a call that has one answer, given as a method of api.BraidClient.
 func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func(api.BraidClient, context.Context, Req) (Res, error), req Req) (res Res, err error) {
@@ -161,15 +173,18 @@ func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func
 	}
 	call := callHeaders{id: fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()), since: "0"}
 	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
-		for range mostTurnedBack {
+		for tries, began := 1, time.Now(); ; tries++ {
 			res, err = method(node, context.WithValue(ctx, callKey{}, call), req)
 			turnedBack, ok := errors.AsType[*connect.Error](err)
 			if !ok || turnedBack.Meta().Get(api.SinceHeader) == "" {
 				return err
 			}
 			call.since = turnedBack.Meta().Get(api.SinceHeader)
+			isStarved := c.patience > 0 && time.Since(began)/patienceInQueue > c.patience
+			if tries%mostTurnedBack == 0 && (isStarved || !sleep(ctx, longestPause/4)) {
+				return err
+			}
 		}
-		return err
 	})
 	return res, err
 }

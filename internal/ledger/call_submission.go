@@ -4,7 +4,9 @@ package ledger
 // request id, so only a refusal is recorded as an answer. The write that makes a job reads nothing first, so it only has guards.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -17,6 +19,9 @@ type Submission struct {
 	core.Call
 	// Changes lists the subjects that its job changes, such as its name. Follows lists those on which a later job must not be undone by it.
 	Changes, Follows []string
+	// Turn is the subject for which it takes turns with others (call_turn.go). Commutes says that it needs none with its like.
+	Turn     string
+	Commutes bool
 }
 
 type submissionKey struct{}
@@ -35,7 +40,16 @@ func (l *Ledger) AdmitSubmission(ctx context.Context, s Submission) error {
 	if len(s.Follows) == 0 {
 		return nil
 	}
-	_, err := view(ctx, l.Local(), func(t *txn) (struct{}, error) { return struct{}{}, t.checkFollows(s) })
+	mustQueue, err := view(ctx, l.Local(), func(t *txn) (bool, error) {
+		_, isOthers, err := s.whoseTurn(t, l.Now())
+		if err == nil && isOthers {
+			return true, core.OvertakenError{Revision: t.Revision}
+		}
+		return s.Since != 0, cmp.Or(err, t.checkFollows(s)) // a first copy knows of nothing, so that is no sign of a rival
+	})
+	if overtaken, is := errors.AsType[core.OvertakenError](err); is && mustQueue {
+		return s.Queue(ctx, l, overtaken)
+	}
 	return err
 }
 

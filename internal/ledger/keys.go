@@ -21,6 +21,7 @@ import (
 //	unsettled/<job>                a finished job whose record may be at one site; see second_site.go
 //	answered/<call>                a request whose late copies may change nothing; see call.go
 //	answered/about/<subject>       the latest such request about a table, or about the settings
+//	answered/turn/<subject>        whose submission of a name is planned next; see call_turn.go
 //	answered/disowned/<attempt>    an attempt that began ahead of a job which was never recorded; see ahead.go
 //	name/<folded name>             the newest job that published under a name; see names.go
 //	read/<job>                     the manifest that the latest pin of a job's output took; empty while its readers only wait

@@ -1,7 +1,7 @@
 # M5601: Once a busy site falls behind, jobs on its table use up the lead, and the backlog does not drain.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -29,8 +29,26 @@ Several costs grow with the backlog, and are paid at the lead for each job.
 
 ## The fix
 
-None yet. The finder proposed this. What a site does for a job must not grow with its backlog, and work that is the same for all jobs is done once and outlives its caller. Merging and publishing go before jobs' questions, and a backlog is published only as batches.
+1. A waiting job finds loads through indexes, by id and by their files. The tail's index is shared by all jobs, and no look copies the tail (`tabledb/repeats.go`).
+2. The search for twins is shared by all jobs, and notes its progress after every 1,024 loads. A node reads each load's list once for the hashes that drivers compare, and sends none if no other site makes a cut.
+3. A site with over 1,024 unpublished loads publishes only as far as its lead has merged, whoever asks (`sitelog/backlog.go`). A new lead goes on from the old one's batches. Whether loads are due takes one look at each.
+4. A job waits until all but 1,024 of the loads from before its submission are merged, and its status says so. It keeps only its own cut in the log.
+
+`braid doctor` warns of a backlog, and of a site that did not count its loads in time. A read that runs out of time after the log's leader has answered no longer blames the voters.
+
+[The journal](../recovering-from-a-backlog.md) has the options, the measurements and what still grows.
+
+What it costs: while a site has a backlog, its seals, its debts' summary and its answers to barriers wait for the merges, and so do listings.
+A job that has had no cut for five minutes after its site published, as one that waits for a debt, starts again when that wait ends. No stored format has changed.
 
 ## The test
 
-`check/bugs/M5601_waiting_jobs_use_up_the_lead_when_many_loads_are_open.py`.
+`check/bugs/M5601_waiting_jobs_use_up_the_lead_when_many_loads_are_open.py`, and these:
+
+| Cause | Tests |
+|---|---|
+| 1 | `TestTheWorkOfWaitingForOpenLoadsGrowsNoFasterThanTheirNumber`, `TestAWaitingJobsLookTakesNoMoreMemoryWithALongerTail` |
+| 2 | `TestOnlyTheFirstJobOnABacklogReadsItsLists`, `TestSharedProgressMissesNoTwin` |
+| 3 | `TestABacklogIsPublishedAsBatchesWhoeverAsks`, `TestANewLeadDoesNotMergeABacklogAgain`, `TestWhetherLoadsAreDueIsFoundWithOneLookAtEach` |
+| 4 | `TestAJobLetsItsSiteMergeTheLoadsFromBeforeItAndSaysSo`, `TestAJobKeepsOnlyItsOwnCutInTheLog` |
+| The doctor | `TestTheDoctorWarnsOfABacklogAndOfASiteThatDidNotCountItsLoads` |

@@ -1,7 +1,7 @@
 # M5700: Most of 200 concurrent INSERTs into one table fail, after a minute of planning each again and again.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -33,8 +33,17 @@ After eight turns the refusals count as "no node could answer", and use up the c
 
 ## The fix
 
-None yet. The finder proposed this. Statements that commute, such as two inserts, must not fence each other. For the rest, queue the submissions of one name at the node, and repeat only the ledger's write. A request that was turned back is known to have had no effect, so it should neither use up patience nor be reported as unknown.
+An insert cannot undo another insert, so the two no longer fence each other. A plain `INSERT` changes the subject "rows added to" its table, and follows only the table's name. Every other statement follows both.
+
+That alone would let a steady stream of inserts keep a `DELETE` or a `DROP` out for good, and would leave N other statements with N² plans.
+So submissions that have turned each other back take turns (`ledger/call_turn.go`). A turn is a key in the ledger with an expiry. While it is another's, a submission waits at its node, unplanned. Inserts share one turn.
+It is only a hint: the guards of the job's write keep the order, as before.
+
+A client that is turned back pauses after every eight tries, and has ten times its patience for that.
+
+It costs nothing without contention. With it, a statement takes two more writes to the ledger, and one whose client or node dies in its turn holds that name's submissions for up to 5 s.
+The turn is a new stored record, `ledger.nameTurn`. A call that is turned back for ten times its patience is still reported as one that no node could answer.
 
 ## The test
 
-`check/bugs/M5700_concurrent_inserts_fail.py`.
+`TestAStatementFollowsOnlyWhatItCouldUndo`, `TestConcurrentStatementsOnOneTableAreEachPlannedOnlyAFewTimes`, `TestInsertsThatNeverStopDoNotKeepADeleteOut`, and `check/bugs/M5700_concurrent_inserts_fail.py`.

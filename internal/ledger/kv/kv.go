@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ const (
 
 	// RetryPause follows a request that got no answer, and RewatchPause a watch that broke.
 	RetryPause, RewatchPause = 100 * time.Millisecond, 300 * time.Millisecond
+	// longestRetryPause is what Try's pauses grow to. Each is drawn around its length, so that the shippers who have
+	// waited for an election or a shut gate do not all return together.
+	longestRetryPause = 400 * time.Millisecond
 	// RecordsPerRead keeps one answer to about a megabyte, which the slowest link carries well within a try.
 	RecordsPerRead = 256
 )
@@ -72,6 +76,9 @@ type Store struct {
 	InSite bool
 }
 
+// errBusy is for a read that ran out of time after the leader had answered it, so that most voters were up.
+const errBusy = reworded("a node ran out of time while it read braid's records, and may be overloaded")
+
 type reworded string
 
 func (r reworded) Error() string { return string(r) }
@@ -99,7 +106,7 @@ func (u Unanswered) Error() string { return u.Err.Error() }
 
 // Try runs op until a voter answers it. If the context ends first, the error is ErrUnavailable.
 func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Client) error) error {
-	for patience := firstPatience; ; {
+	for patience, pause := firstPatience, RetryPause; ; pause = min(pause*5/4, longestRetryPause) {
 		client, err := s.Pick(ctx)
 		if err == nil {
 			once, cancel := context.WithTimeout(ctx, patience)
@@ -115,7 +122,7 @@ func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Clien
 			}
 		}
 		slog.Debug("ledger: no answer", "err", err)
-		if ctxtime.Sleep(ctx, RetryPause); ctx.Err() != nil {
+		if ctxtime.Sleep(ctx, pause/2+rand.N(pause)); ctx.Err() != nil {
 			return fmt.Errorf("%w (%v): %w", s.errUnavailable(), err, ctx.Err())
 		}
 	}
@@ -123,17 +130,20 @@ func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Clien
 
 // View runs a read.
 func View[T any](ctx context.Context, s Store, read func(*Txn) (T, error)) (result T, err error) {
-	fresh, doubted := !s.Local, false
+	fresh, doubted, answered := !s.Local, false, false
 	err = s.Try(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
 		t := &Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh, Doubted: doubted}
 		result, err = read(t)
-		doubted = true
+		doubted, answered = true, t.Revision != 0 && fresh && ctx.Err() != nil
 		if !fresh && (errors.Is(err, ErrNotFound) || t.Revision < s.Floor) {
 			fresh = true
 			result, err = read(&Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh})
 		}
 		return err
 	})
+	if answered && errors.Is(err, ErrUnavailable) && ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", errBusy, ctx.Err())
+	}
 	return result, err
 }
 

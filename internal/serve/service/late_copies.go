@@ -37,10 +37,7 @@ func (s *Service) fenceLateCopies() connect.UnaryInterceptorFunc {
 			case call.ID == "" || onlyAsks(req):
 				return next(ctx, req)
 			case submit != nil:
-				submission := submissionOf(call, submit)
-				if err = s.admitSubmission(ctx, submission); err == nil {
-					res, err = next(submission.Within(ctx), req)
-				}
+				res, err = s.fenceSubmission(ctx, submissionOf(call, submit), next, req)
 			case slices.Contains(unaimed, req.Spec().Procedure):
 				if err = s.admit(ctx, req, call); err == nil {
 					res, err = next(call.Within(ctx), req)
@@ -88,9 +85,23 @@ func needsAnswer(req connect.AnyRequest, res connect.AnyResponse, err error) boo
 
 // submissionOf says which later jobs a submission could undo. A statement goes by its names in every schema, since
 // which schema it means depends on what exists when it arrives. Only a cascade follows all that is in its schema,
-// because it is turned back for as long as others keep changing that.
+// because it is turned back for as long as others keep changing that. An insert cannot undo another insert.
 func submissionOf(call core.Call, req *api.SubmitRequest) ledger.Submission {
-	var names, changes, follows []string
+	var changes, follows []string
+	s := ledger.Submission{Call: call}
+	about := func(name string, onlyAdds bool) {
+		whole, added := "name "+syntax.Fold(name), "rows added to "+syntax.Fold(name)
+		if name == "" {
+			return
+		} else if s.Turn == "" {
+			s.Turn, s.Commutes = whole, onlyAdds
+		}
+		if onlyAdds {
+			changes, follows = append(changes, added), append(follows, whole)
+		} else {
+			changes, follows = append(changes, whole), append(follows, whole, added)
+		}
+	}
 	var statement *ddl.Statement
 	if checkLength(req.Sql) == nil && checkSearchPath(req.SearchPath) == nil {
 		statement, _ = ddl.Parse(req.Sql) // one that is malformed changes nothing
@@ -103,24 +114,30 @@ func submissionOf(call core.Call, req *api.SubmitRequest) ledger.Submission {
 			follows = append(follows, "contents of "+schema)
 		}
 	default:
-		names = []string{statement.Name, statement.NewName}
+		about(statement.Name, statement.Verb == ddl.Insert && !statement.Write.Overwrite && req.Name == "")
+		about(statement.NewName, false)
 		for _, schema := range (&definer{Statement: statement}).schemas(ddl.SearchPath(req.SearchPath)) {
 			changes, follows = append(changes, "contents of "+syntax.Fold(schema)), append(follows, "schema "+syntax.Fold(schema))
 		}
 	}
-	for _, name := range append(names, req.Name) {
-		if name != "" {
-			changes, follows = append(changes, "name "+syntax.Fold(name)), append(follows, "name "+syntax.Fold(name))
-		}
-	}
+	about(req.Name, false)
 	slices.Sort(changes)
-	return ledger.Submission{Call: call, Changes: slices.Compact(changes), Follows: follows}
+	s.Changes, s.Follows = slices.Compact(changes), follows
+	return s
 }
 
-func (s *Service) admitSubmission(ctx context.Context, submission ledger.Submission) error {
-	ctx, cancel := patiently(ctx)
+func (s *Service) fenceSubmission(ctx context.Context, submission ledger.Submission, next connect.UnaryFunc, req connect.AnyRequest) (connect.AnyResponse, error) {
+	admitting, cancel := patiently(ctx)
 	defer cancel()
-	return s.Ledger.AdmitSubmission(ctx, submission)
+	if err := s.Ledger.AdmitSubmission(admitting, submission); err != nil {
+		return nil, err
+	}
+	res, err := next(submission.Within(ctx), req)
+	if overtaken, is := errors.AsType[core.OvertakenError](err); is {
+		return nil, submission.Queue(ctx, s.Ledger, overtaken)
+	}
+	submission.EndTurn(ctx, s.Ledger)
+	return res, err
 }
 
 // fenceOf gives the store that a change is written to, and that records its answer.

@@ -20,6 +20,12 @@ func TestAStatementFollowsOnlyWhatItCouldUndo(t *testing.T) {
 		{"DROP SCHEMA mart CASCADE", "CREATE VIEW Mart.v AS SELECT 1", true},
 		{"CREATE SCHEMA mart", "DROP SCHEMA mart", true},
 		{"CREATE VIEW mart.v AS SELECT 1", "DROP SCHEMA mart CASCADE", true},
+		{"INSERT INTO t VALUES (1)", "INSERT INTO T SELECT 2", false}, // M5700
+		{"INSERT INTO t VALUES (1)", "TRUNCATE t", true},
+		{"INSERT INTO t VALUES (1)", "INSERT OVERWRITE t SELECT 2", true},
+		{"INSERT OVERWRITE t SELECT 2", "INSERT INTO t VALUES (1)", true},
+		{"DELETE FROM t", "INSERT INTO t VALUES (1)", true},
+		{"DROP TABLE t", "INSERT INTO t VALUES (1)", true},
 		{"DROP TABLE new", "ALTER TABLE old RENAME TO new", true},
 	} {
 		late, other := submissionOf(core.Call{}, &api.SubmitRequest{Sql: c.late}), submissionOf(core.Call{}, &api.SubmitRequest{Sql: c.other})

@@ -25,6 +25,8 @@ type Unpublished struct {
 	// Age and Table are of the oldest.
 	Age   time.Duration
 	Table string
+	// Behind says that some table has more of them than a site that keeps up.
+	Behind bool
 }
 
 func (s *Surveyor) countUnpublished(ctx context.Context) (u Unpublished) {
@@ -39,7 +41,7 @@ func (s *Surveyor) countUnpublished(ctx context.Context) (u Unpublished) {
 			if age := s.Ledger.Latest().Sub(loads[0].Committed); u.Loads == 0 || age > u.Age {
 				u.Age, u.Table = age, standing.Tail.Name
 			}
-			u.Loads += len(loads)
+			u.Loads, u.Behind = u.Loads+len(loads), u.Behind || log.Publishing.IsBacklog(loads)
 		}
 	}
 	u.Known = err == nil
@@ -57,8 +59,14 @@ func (p Picture) checkLoads(tell tell) string {
 		if u.Age > longUnpublished {
 			tell(Warning, "jobs still read them, but backups lack them; see the log of that site's lead", "site %s has %s to publish; the oldest, of table %s, has waited for %v",
 				s.Name, some(u.Loads, "load", "loads"), u.Table, u.Age.Round(time.Second))
+		} else if u.Behind {
+			tell(Warning, "jobs on them wait while its lead catches up; if their number does not fall, load less often there",
+				"site %s is behind with publishing its loads: %d wait", s.Name, u.Loads)
 		} else if u.Known {
 			sites = append(sites, fmt.Sprintf("%s has %d, in its log on %s", s.Name, u.Loads, strings.Join(members, " ")))
+		} else if s.Checkup.Failure == "" && !s.Checkup.logAils() { // or else another line says why
+			tell(Warning, "ask again; if it stays so, see whether that site's lead is overloaded, or lacks the ledger",
+				"site %s has not counted its unpublished loads in time", s.Name)
 		}
 	}
 	return "loads that wait to be published: " + cmp.Or(strings.Join(sites, "; "), "not known")

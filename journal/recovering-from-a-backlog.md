@@ -1,0 +1,3 @@
+# A site that has fallen behind
+
+See [M5601](bugs/M5601.md).
