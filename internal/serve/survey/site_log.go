@@ -21,6 +21,8 @@ const longUnpublished = 5 * sitelog.PublishedWithin
 type Unpublished struct {
 	// Known is false if the log did not answer.
 	Known bool
+	// Late says that the count ran out of time.
+	Late  bool
 	Loads int
 	// Age and Table are of the oldest.
 	Age   time.Duration
@@ -31,6 +33,7 @@ type Unpublished struct {
 
 func (s *Surveyor) countUnpublished(ctx context.Context) (u Unpublished) {
 	log := s.Ledger.Log
+	defer func() { u.Late = !u.Known && ctx.Err() != nil }()
 	changed, _, err := log.Changes(ctx)
 	if err != nil {
 		return u
@@ -64,7 +67,7 @@ func (p Picture) checkLoads(tell tell) string {
 				"site %s is behind with publishing its loads: %d wait", s.Name, u.Loads)
 		} else if u.Known {
 			sites = append(sites, fmt.Sprintf("%s has %d, in its log on %s", s.Name, u.Loads, strings.Join(members, " ")))
-		} else if s.Checkup.Failure == "" && !s.Checkup.logAils() { // or else another line says why
+		} else if u.Late && !s.Checkup.logAils() { // or else another line says why
 			tell(Warning, "ask again; if it stays so, see whether that site's lead is overloaded, or lacks the ledger",
 				"site %s has not counted its unpublished loads in time", s.Name)
 		}
