@@ -5,7 +5,6 @@ that was confirmed before its submission.
 """
 
 import argparse
-import itertools
 import json
 import os
 import statistics
@@ -113,15 +112,16 @@ def recover(rate: int, jobs: int, span: int, cut: int, overload: int) -> None:
                 watch(f"after the overload {n}", span)
         finally:
             over.set()
-        for done in itertools.chain(work, asking):
-            if figures := done.result():
-                say("shippers", figures)
+        for shipping in work:
+            say("shippers", shipping.result())
+        for asker in asking:
+            asker.result()
         say("all rows and answers are right", jobs=len(ended), files=ingest.confirmed.files, s=ingest.check())
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"rate": 20, "jobs": 8, "span": 40, "cut": 180, "overload": 40}.items():
+    for name, default in {"rate": 15, "jobs": 8, "span": 40, "cut": 240, "overload": 40}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = vars(parser.parse_args())
     if "SHIP" not in os.environ:
