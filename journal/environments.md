@@ -23,6 +23,6 @@ Only an administrator may change `default`, and a name stays its first user's af
 ## Limits
 
 - An unpacked copy has no checksums. It is deleted after an hour without use, and at a restart.
-- A site's drain checks that two sites which stay list every chunk, but does not have them read it back as it does outputs. A node's drain does.
+- A site's drain checked only that two sites which stay listed every chunk. They now read it back ([M7050](bugs/M7050.md)).
 - The record of an ended build stays in the ledger, as the proof that its files may go. It has about 60 bytes.
 - A slice's hidden job does not keep a build. If that has ended, the job fails and no slice is made.

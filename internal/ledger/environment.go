@@ -67,7 +67,8 @@ func (b Build) Naming() core.Premise {
 	return core.Premise{Key: buildPrefix + string(b.ID), Revision: b.revision, Sets: b}
 }
 
-func isBuild(owner piece.Owner) bool { return strings.HasPrefix(string(owner), buildOwnerPrefix) }
+// IsBuild reports whether an owner of files is a build.
+func IsBuild(owner piece.Owner) bool { return strings.HasPrefix(string(owner), buildOwnerPrefix) }
 
 // Environments reads and changes builds. Their names are Definitions.
 type Environments struct{ Ledger *Ledger }

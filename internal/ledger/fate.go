@@ -73,7 +73,7 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 		fate, err = l.attemptFate(ctx, job, owner, stock)
 	} else if table, ok := tabledb.ParseLoad(owner); ok {
 		fate, err = l.loadFate(ctx, table, owner, stock)
-	} else if isBuild(owner) {
+	} else if IsBuild(owner) {
 		fate, err = Environments{l}.fate(ctx, owner)
 	}
 	// No copy of the ledger needs a slice's files. A job that finds them gone reads the rows instead.
@@ -167,31 +167,37 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, sto
 	if err != nil || fate.Life != Kept {
 		return fate, err
 	}
-	fate.Files, fate.names = map[piece.Hash]bool{}, hashOfPartitions(needed)
+	fate.names = hashOfPartitions(needed)
 	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p tabledb.Partition) bool { return p.HasEnded() && !p.IsReplaced() })
 	if fate.Tallied = stock == needed.FilesAt(l.Self.Node().Site()); fate.Tallied {
 		return fate, nil
 	}
-	if err := l.CheckLoad(needed); err != nil {
+	if fate.Files, err = FilesOf(ctx, l, needed); err != nil {
 		return Fate{}, err
-	}
-	if file, isFile := needed.Sources.File(); isFile {
-		fate.Files[file.Hash] = true
-	}
-	if needed.Site != l.Self.Node().Site() { // that is all that other sites have of a load
-		return fate, nil
-	}
-	splits, lists, err := l.Lists().Stored(ctx, needed)
-	if err != nil {
-		return Fate{}, err
-	}
-	for _, s := range splits {
-		fate.Files[s.Hash] = true
-	}
-	for _, file := range lists {
-		fate.Files[file.Hash] = true
 	}
 	return fate, nil
+}
+
+// FilesOf gives the files that this node's site must hold for a committed load's partitions.
+func FilesOf(ctx context.Context, l *Ledger, load tabledb.Load) (map[piece.Hash]bool, error) {
+	if err := l.CheckLoad(load); err != nil {
+		return nil, err
+	}
+	files := map[piece.Hash]bool{}
+	if file, isFile := load.Sources.File(); isFile {
+		files[file.Hash] = true
+	}
+	if load.Site != l.Self.Node().Site() { // that is all that other sites have of a load
+		return files, nil
+	}
+	splits, lists, err := l.Lists().Stored(ctx, load)
+	for _, s := range splits {
+		files[s.Hash] = true
+	}
+	for _, file := range lists {
+		files[file.Hash] = true
+	}
+	return files, err
 }
 
 // needed keeps the partitions of a load that are in the table, in an open job's pin, or

@@ -175,6 +175,8 @@ type KeptLoad struct {
 	ID    piece.Owner
 	// Open says that it has yet to be committed.
 	Open bool
+	// Record points to its lists, which the ledger lacks for as long as only the site's log has it.
+	Record tabledb.Load
 }
 
 // LoadsKeptHere includes the loads whose rows have been replaced or are only pinned, and leaves out
@@ -184,7 +186,7 @@ func (l *Ledger) LoadsKeptHere(ctx context.Context, tails []tabledb.Tail) (loads
 	site, seen := l.Log.Site(), map[piece.Owner]bool{}
 	add := func(table string, load tabledb.Load) {
 		if load.Site == site && !load.Announces && !load.IsAttached() && !seen[load.ID] {
-			loads, seen[load.ID] = append(loads, KeptLoad{table, load.ID, load.Since == 0}), true
+			loads, seen[load.ID] = append(loads, KeptLoad{table, load.ID, load.Since == 0, load}), true
 		}
 	}
 	all, err := view(ctx, l, func(t *txn) ([]tabledb.History, error) { return t.PeekHistories(kv.PassOverNone) })

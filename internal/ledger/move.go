@@ -137,7 +137,7 @@ func (l *Ledger) copyLists(ctx context.Context, from tabledb.Load, to piece.Owne
 		if err != nil {
 			return none, err
 		}
-		return none, l.Files.Put(ctx, to, data)
+		return none, l.Files.Replacing().Put(ctx, to, data)
 	}); err != nil {
 		return draft, err
 	}
@@ -146,7 +146,7 @@ func (l *Ledger) copyLists(ctx context.Context, from tabledb.Load, to piece.Owne
 		return draft, err
 	}
 	draft = tabledb.DraftSources(to, sources)
-	return draft, draft.Secure(ctx, l.Files)
+	return draft, draft.Secure(ctx, l.Files.Replacing())
 }
 
 // commitMoves commits or refuses the first few moves, and says how many.

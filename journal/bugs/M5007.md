@@ -1,7 +1,7 @@
 # M5007: A merge swaps loads that have two copies for a batch with one, so one lost disk loses confirmed rows.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,12 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. A batch or a fold may take its members' place only if each of its files has as many copies as the site should have. While a node is down at a site of up to three nodes, publish the loads as they are and fold later.
+Every file that takes the place of others is dealt by one rule, in internal/storage/deal/replace.go. It needs three copies, or one on each node of a smaller site, and a node that is down is not excused. Each holder then reads its copy back.
+That covers the splits and both lists of a batch, of a fold and of the two loads that `drop --load` makes of a merged one. A move had that rule for its splits, and now has it for its lists too.
+
+The cost: while fewer nodes are up than that, or can store a file, a site publishes its loads one by one, and folds them once the node is back or removed. A `drop --load` of a merged load is refused for as long. Sites of four or more nodes are not affected by one failure. Each new file is read once more on each holder.
 
 ## The test
 
+`TestAFileReplacesOthersOnlyWithAllItsCopies` in storage/deal, `TestAListThatReplacesOthersExcusesNoNode` in storage/lists, `TestNothingIsMergedWhileItsSiteIsANodeShort` in run/fold, and
 `check/bugs/M5007_merge_swaps_two_copies_for_one_and_one_lost_disk_loses_the_rows.py`.

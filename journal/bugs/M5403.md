@@ -1,7 +1,7 @@
 # M5403: A node cannot be drained or removed while its site goes on loading, and the message advises `--force`.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,10 @@ A healthy site of four nodes takes about two small loads a second. `braid drain 
 
 ## The fix
 
-None yet. The finder proposed this. Read back a confirmed load of the log from its own list of splits, as a published one is. Do not count it as open, which would ask for no copies.
+A confirmed load that jobs read in the site's log has its files read back from its own list, as a published one has. So has a load that the ledger has dropped and that a job's cut still reads.
+It costs nothing new.
 
 ## The test
 
+`TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists` in serve/membership, and
 `check/bugs/M5403_node_cannot_be_retired_while_its_site_loads.py`.

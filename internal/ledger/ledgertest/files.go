@@ -17,6 +17,7 @@ type Disks struct {
 	mu    sync.Mutex
 	files map[piece.Site]map[piece.Hash][]byte
 	reads int
+	short sync.Map // by site
 }
 
 // At is a site's tabledb.Files.
@@ -58,6 +59,23 @@ func (f siteFiles) Put(_ context.Context, _ piece.Owner, data []byte) error {
 	}
 	f.files[f.site][sha256.Sum256(data)] = data
 	return nil
+}
+
+func (f siteFiles) Replacing() tabledb.Files { return replacingFiles{f} }
+
+// ErrNodeDown is what a site gives for a file that replaces others, while it is a node short.
+var ErrNodeDown = errors.New("too few nodes are up")
+
+// SetNodeDown says whether a site is a node short.
+func (d *Disks) SetNodeDown(site piece.Site, down bool) { d.short.Store(site, down) }
+
+type replacingFiles struct{ siteFiles }
+
+func (f replacingFiles) Put(ctx context.Context, owner piece.Owner, data []byte) error {
+	if down, _ := f.short.Load(f.site); down == true {
+		return ErrNodeDown
+	}
+	return f.siteFiles.Put(ctx, owner, data)
 }
 
 func (f siteFiles) Mirror(ctx context.Context, owner piece.Owner, file piece.File) error {

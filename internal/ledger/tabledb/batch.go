@@ -65,9 +65,6 @@ func (bs Batches) Make(ctx context.Context, splice Splicer, h History, loads []L
 		return err
 	}
 	made, err := Merges{bs.Ledger, splice}.build(ctx, h, b.ID, loads, func(piece.Owner) bool { return true })
-	if err == nil {
-		err = made.draft.put(ctx, bs.Ledger.Files)
-	}
 	if err != nil {
 		return err
 	}

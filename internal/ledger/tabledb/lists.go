@@ -26,6 +26,9 @@ import (
 type Files interface {
 	// Put syncs a file on nodes of this node's site, for an owner.
 	Put(ctx context.Context, owner piece.Owner, data []byte) error
+	// Replacing gives a handle for the files of a load that takes the place of others. Its Put fails unless all the copies that
+	// the site should have are there and have been read back, since a node that is down may hold those of the old loads.
+	Replacing() Files
 	// Mirror has another site sync a file that Put has stored, if the cluster has another.
 	Mirror(ctx context.Context, owner piece.Owner, file piece.File) error
 	// PutManifest has a site sync a file for an attempt, and names a node that has.

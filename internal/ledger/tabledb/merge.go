@@ -38,6 +38,7 @@ func (s Stretch) IsWhole() bool { return s.RowRange == piece.RowRange{Before: s.
 
 // A Splicer stores, for an open load at this site, splits that have the rows of some stretches of one partition, in their order.
 // Those that it writes have the given columns. It may also give back a whole split, with a new hold.
+// Each must have all its copies, as with Files.Replacing.
 type Splicer func(ctx context.Context, load piece.Owner, columns []piece.Column, rows []Stretch) ([]piece.Split, error)
 
 // Merges makes loads of the rows that this node's site holds.
@@ -119,7 +120,9 @@ func (m Merges) build(ctx context.Context, h History, id piece.Owner, from []Loa
 	if err != nil {
 		return merged{}, err
 	}
-	listed, err := m.Ledger.Lists().Write(ctx, id, columns, nil, splits)
+	replacing := *m.Ledger
+	replacing.Files = replacing.Files.Replacing()
+	listed, err := replacing.Lists().Write(ctx, id, columns, nil, splits)
 	if err != nil {
 		return merged{}, err
 	}
@@ -138,7 +141,7 @@ func (m Merges) build(ctx context.Context, h History, id piece.Owner, from []Loa
 			load.Partitions[i].Deliveries = min(n, await.ManyDeliveries)
 		}
 	}
-	return merged{load, draft}, nil
+	return merged{load, draft}, draft.put(ctx, replacing.Files)
 }
 
 // contents are a load's lists. Each source has its Member.

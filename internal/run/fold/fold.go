@@ -18,6 +18,7 @@ import (
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
+	"braid/internal/storage/deal"
 	"braid/internal/storage/keep"
 )
 
@@ -51,13 +52,16 @@ func (f *Folder) Run(ctx context.Context) {
 		maps.DeleteFunc(failed, func(_ piece.Owner, at time.Time) bool { return time.Since(at) > retryAfter })
 		site := f.mesh.Self().Site()
 		tables, err := f.merges.Granted(ctx, site)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("look for small loads to fold; will try again", "err", err)
+		}
 		if err != nil || f.mesh.SiteStanding(site) != mesh.Serving {
 			continue
 		}
 		for _, h := range tables {
 			f.giveBack(ctx, h, site)
 			for _, loads := range Due(h, site, f.ledger.Latest()) {
-				if _, rests := failed[loads[0].ID]; rests {
+				if _, rests := failed[loads[0].ID]; rests || deal.CheckReplacing(f.mesh) != nil {
 					continue
 				}
 				err := f.opening(ctx, h.Name, 1, func(ctx context.Context, ids []piece.Owner) error { return f.merges.Fold(ctx, h, ids[0], loads) })

@@ -50,6 +50,7 @@ type world struct {
 	ctx   context.Context
 	rng   *rand.Rand
 	books map[piece.Site]*ledger.Ledger
+	disks *ledgertest.Disks
 
 	mu     sync.Mutex
 	splits map[piece.Hash][]int
@@ -69,6 +70,7 @@ func newWorld(t *testing.T, seed uint64, reached map[string]int) *world {
 	w := &world{t: t, ctx: t.Context(), rng: rand.New(rand.NewPCG(seed, 0)), books: map[piece.Site]*ledger.Ledger{},
 		splits: map[piece.Hash][]int{}, pins: map[int64][]int{}, unitRows: map[piece.Unit][]int{}, reached: reached}
 	member, authority, disks := ledgertest.Client(t), ok(pki.NewAuthority()), new(ledgertest.Disks)
+	w.disks = disks
 	for _, site := range sites {
 		w.books[site] = ledgertest.Open(member, ok(authority.Issue(piece.Node(site+"/0"))), disks.At(site), len(sites))
 		go ledgertest.Loader{Ledger: w.books[site]}.AnswerBarriers(w.ctx)

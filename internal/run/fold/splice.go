@@ -48,6 +48,9 @@ type splice struct {
 
 // Splice is a tabledb.Splicer.
 func (s Splicer) Splice(ctx context.Context, load piece.Owner, columns []piece.Column, rows []tabledb.Stretch) (all []piece.Split, _ error) {
+	if err := deal.CheckReplacing(s.Mesh); err != nil {
+		return nil, err
+	}
 	wanted := map[piece.Owner][]piece.Hash{}
 	for _, r := range rows {
 		wanted[r.Owner] = append(wanted[r.Owner], r.Hash)
@@ -83,7 +86,8 @@ func nextRun(rows []tabledb.Stretch) int {
 
 func (s splice) keep(ctx context.Context, rows []tabledb.Stretch) ([]piece.Split, error) {
 	split := rows[0].Split
-	found, err := deal.Again(ctx, s.Mesh, s.Store, split.Owner, store.Hold{Owner: s.load, File: split.File, Durable: true}, s.holders[split.Hash])
+	hold := store.Hold{Owner: s.load, File: split.File, Durable: true}
+	found, err := deal.ReplacingAgain(ctx, s.Mesh, s.Store, split.Owner, hold, s.holders[split.Hash])
 	if err == nil && !found {
 		err = lost(split)
 	}
@@ -170,6 +174,7 @@ func (s splice) deal(ctx context.Context, c kernel.Converted) (piece.Split, erro
 		return piece.Split{}, err
 	}
 	defer file.Close()
-	nodes, err := deal.Split(ctx, s.Mesh, s.Store, store.Hold{Owner: s.load, File: c.File, Durable: true}, rand.Uint32(), file)
+	hold := store.Hold{Owner: s.load, File: c.File, Durable: true}
+	nodes, err := deal.Replacing(ctx, s.Mesh, s.Store, hold, rand.Uint32(), file)
 	return piece.Split{File: c.File, Rows: c.Rows, Stats: c.Stats, Home: deal.Home(s.Mesh, nodes)}, err
 }

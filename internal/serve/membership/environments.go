@@ -5,11 +5,14 @@ package membership
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
+	"braid/internal/ledger/tabledb"
 	"braid/internal/run/environment"
+	"braid/internal/storage/keep"
 )
 
 // environments checks the builds that functions may run in.
@@ -64,4 +67,31 @@ func (e environments) short(ctx context.Context, p departure) (names []string, _
 		}
 	}
 	return names, err
+}
+
+// siteClaims has the builds read back at the sites that stay. Such a site drops a bad chunk, and fetches it again by itself.
+func (e environments) siteClaims(ctx context.Context, p departure) (claims []claim, _ error) {
+	builds, err := e.named(ctx)
+	for _, b := range builds {
+		check := func(ctx context.Context) (readers []string, holds bool) {
+			for i := 0; i < len(p.staying) && len(readers) < p.copies(); i++ {
+				if e.isSoundAt(ctx, p.staying[i], b) {
+					readers = append(readers, string(p.staying[i]))
+				}
+			}
+			return readers, len(readers) == p.copies()
+		}
+		claims = append(claims, claim{fmt.Sprint(b.ID, p.copies()), b.Key().String(), check})
+	}
+	return claims, err
+}
+
+func (e environments) isSoundAt(ctx context.Context, at piece.Site, b ledger.Build) bool {
+	if at != e.Mesh.Self().Site() && !e.Mesh.Reachable(at) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	sound, _ := keep.Confirm(ctx, e.Mesh, at, b.ID, b.Chunks) // what a site has not confirmed does not count
+	return len(tabledb.Except(b.Hashes(), func(hash piece.Hash) bool { return slices.Contains(sound, hash) })) == 0
 }

@@ -72,7 +72,8 @@ func (d *Manager) prove(ctx context.Context, q *inquiry) (*verdict, error) {
 	}
 	claims = append(claims, ofBuilds...)
 	for _, load := range loads {
-		claims = append(claims, claim{fmt.Sprint(load, p.down), "table " + load.Table, func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load) }})
+		check := func(ctx context.Context) ([]string, bool) { return d.checkLoad(ctx, p, load) }
+		claims = append(claims, claim{fmt.Sprint(load.ID, load.Open, p.down), "table " + load.Table, check})
 	}
 	for _, j := range outputs {
 		if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, here) {
@@ -126,11 +127,14 @@ func (d *Manager) checkLoad(ctx context.Context, p parting, load ledger.KeptLoad
 	if open { // its copies are still being made, and its commit counts none on this node
 		need = 0
 	}
+	if err == nil && !open && fate.Life == ledger.Alive { // jobs read it in the site's log
+		fate.Files, err = ledger.FilesOf(asking, book, load.Record)
+	}
 	switch {
 	case open && p.down:
 	case (open || errors.Is(err, tabledb.ErrListLost)) && !p.down: // only the node knows which files are the load's
 		files, err = store.Kept(asking, d.Mesh, p.node, load.ID)
-	case err == nil && fate.Life >= ledger.Kept:
+	case err == nil && fate.Life != ledger.Unknown:
 		files, err = d.mayHave(asking, p, load.ID, fate.Files)
 	default:
 		return nil, false

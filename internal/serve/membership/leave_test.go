@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
@@ -438,6 +439,31 @@ func TestASiteIsNotRemovedOnTheWordOfARottenCopy(t *testing.T) {
 	part, err := os.ReadFile(filepath.Join(c.Nodes("a")[0].Data, "store", "kept", job.Attempt, fmt.Sprintf("%x", output.Parts[0].File.Hash)))
 	if err != nil || strings.HasPrefix(string(part), "spoilt") {
 		t.Errorf("%s has gone, and a has no sound copy (%v)", leaving, err)
+	}
+}
+
+func TestASiteIsNotRemovedOnTheWordOfARottenEnvironment(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Programs: true})
+	c.MayCrash = true
+	packages := t.TempDir()
+	c.Must(os.WriteFile(filepath.Join(packages, "rates.py"), []byte("RATE = 3\n"), 0o600))
+	small := client.Environment{Name: "rates", Python: "3.11", Packages: packages}
+	_, err := client.Environments{Client: c.At("c")}.Add(c.Context(), small)
+	c.Must(err)
+	c.Do("a", "drain", "c")
+	rot(c, "a", "environment-")
+	rot(c, "b", "environment-")
+	labtest.Eventually(t, func() error { return c.At("a").Remove(c.Context(), "c", false) })
+	for _, site := range []string{"a", "b"} {
+		chunks, _ := filepath.Glob(filepath.Join(c.Nodes(site)[0].Data, "store", "kept", "environment-*", "*"))
+		isBad := func(path string) bool {
+			chunk, err := os.ReadFile(path)
+			return err != nil || strings.HasPrefix(string(chunk), "spoilt")
+		}
+		if len(chunks) == 0 || slices.ContainsFunc(chunks, isBad) {
+			t.Errorf("c has gone, and %s has no sound copy among %v", site, chunks)
+		}
 	}
 }
 

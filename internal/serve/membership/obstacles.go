@@ -89,7 +89,13 @@ func (d *Manager) siteObstacles(ctx context.Context, g glimpse, q inquiry) (foun
 		return nil, nil, err
 	}
 	unread.addIf(fresh > 0, "outputs that jobs have just published there, and that are still to be copied: %d", fresh)
-	v := d.judgeOutputs(ctx, q, departure{leaving, staying}, outputs)
+	builds, err := environments{d, g.book}.siteClaims(ctx, departure{leaving, staying})
+	if err != nil {
+		return nil, nil, err
+	} else if len(uncopied) > 0 { // nothing is read for as long as the lists alone show that
+		builds = nil
+	}
+	v := d.judgeOutputs(ctx, q, departure{leaving, staying}, outputs, builds...)
 	found.addIf(len(v.Failed) > 0, "outputs still to be copied: %d, such as that of %s", len(v.Failed), strings.Join(v.Failed[:min(len(v.Failed), 1)], ""))
 	unread.addIf(v.Unchecked > 0, "outputs whose other copies are still to be read back: %d", v.Unchecked)
 	return found, unread, nil

@@ -65,8 +65,10 @@ func outputsAt(ctx context.Context, book *ledger.Ledger, p departure, drainBegan
 
 // judgeOutputs finds the outputs that keep a site from leaving. A drain asks again and again, perhaps
 // for days, so it reads nothing for as long as the records alone show that some do.
-func (d *Manager) judgeOutputs(ctx context.Context, q inquiry, p departure, outputs []ledger.Job) (v verdict) {
-	var claims []claim
+// The site's other claims are judged with them.
+func (d *Manager) judgeOutputs(
+	ctx context.Context, q inquiry, p departure, outputs []ledger.Job, claims ...claim,
+) (v verdict) {
 	for _, j := range outputs {
 		c := outputClaim(j, p.copies(), func(ctx context.Context) ([]string, bool) { return d.hasEnoughCopies(ctx, p, j) })
 		if claims = append(claims, c); p.isShort(j.Output) {

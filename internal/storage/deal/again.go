@@ -15,7 +15,18 @@ import (
 // Again does what Split would, for a split that some nodes hold for an earlier load. Each reads its copy
 // back and keeps it for the new load too, so no byte moves unless a copy has been lost. It reports false if all have.
 func Again(ctx context.Context, m *mesh.Mesh, own *store.Store, from piece.Owner, hold store.Hold, nodes []piece.Node) (found bool, err error) {
-	var holders []piece.Node
+	holders := inherit(ctx, m, from, hold, nodes)
+	if len(holders) == 0 {
+		return false, ctx.Err()
+	}
+	err = TopUp(ctx, m, own, hold, holders)
+	return err == nil, err
+}
+
+// inherit lists those of some nodes that have read their copy back, and now keep it for the new load too.
+func inherit(
+	ctx context.Context, m *mesh.Mesh, from piece.Owner, hold store.Hold, nodes []piece.Node,
+) (holders []piece.Node) {
 	for _, node := range nodes {
 		if len(holders) == Copies {
 			break
@@ -26,11 +37,7 @@ func Again(ctx context.Context, m *mesh.Mesh, own *store.Store, from piece.Owner
 			holders = append(holders, node)
 		}
 	}
-	if len(holders) == 0 {
-		return false, ctx.Err()
-	}
-	err = TopUp(ctx, m, own, hold, holders)
-	return err == nil, err
+	return holders
 }
 
 // TopUp copies a split from the first of its holders to other nodes, if it has fewer than Split would accept.

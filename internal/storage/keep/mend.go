@@ -240,7 +240,7 @@ type confirmation struct {
 	Files []piece.File
 }
 
-// Confirm has a site read some of an output's files from its disks, and lists those that are sound.
+// Confirm has a site read some of an output's or a build's files from its disks, and lists those that are sound.
 func Confirm(ctx context.Context, m *mesh.Mesh, site piece.Site, attempt piece.Owner, files []piece.File) (sound []piece.Hash, err error) {
 	for batch := range slices.Chunk(files, batchFiles) {
 		hashes, err := mesh.CallLead[confirmation, []piece.Hash](ctx, m, site, confirmMethod, confirmation{attempt, batch})
@@ -275,8 +275,8 @@ func (t *leadership) confirmAll(ctx context.Context, owner piece.Owner, asked ma
 
 // confirm has each file read and synced by every node that holds it, and lists those that one of them could.
 func (k *Keeper) confirm(ctx context.Context, c *confirmation) (*[]piece.Hash, error) {
-	if _, isAttempt := tabledb.JobOf(c.Owner); !isAttempt || len(c.Files) > batchFiles {
-		return nil, fmt.Errorf("%s asked to confirm %d files of %s, which is not a batch of an output", mesh.Caller(ctx), len(c.Files), c.Owner)
+	if _, isAttempt := tabledb.JobOf(c.Owner); !isAttempt && !ledger.IsBuild(c.Owner) || len(c.Files) > batchFiles {
+		return nil, fmt.Errorf("%s asked to confirm %d files of %s, which is not a batch of an output or a build", mesh.Caller(ctx), len(c.Files), c.Owner)
 	}
 	holders, err := k.locate(ctx, c.Owner, c.Files)
 	if err != nil {

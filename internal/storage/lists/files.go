@@ -41,6 +41,8 @@ type Files struct {
 	locate Locate
 	here   piece.Site
 	cache  *cache
+	// replacing says that what Put stores takes the place of other files.
+	replacing bool
 }
 
 // New uses the node's own store as one of the site's.
@@ -48,11 +50,21 @@ func New(m *mesh.Mesh, own *store.Store, locate Locate) *Files {
 	return &Files{mesh: m, store: own, locate: locate, here: m.Self().Site(), cache: newCache(cacheBytes)}
 }
 
+// Replacing gives the handle whose Put excuses no node.
+func (f *Files) Replacing() tabledb.Files {
+	strict := *f
+	strict.replacing = true
+	return &strict
+}
+
 // Put syncs a file on nodes of this site.
 func (f *Files) Put(ctx context.Context, owner piece.Owner, data []byte) error {
 	file := piece.File{Hash: sha256.Sum256(data), Size: int64(len(data))}
-	hold := store.Hold{Owner: owner, File: file, Durable: true}
-	if _, err := deal.Split(ctx, f.mesh, f.store, hold, deal.ListIndex(file.Hash), bytes.NewReader(data)); err != nil {
+	hold, put := store.Hold{Owner: owner, File: file, Durable: true}, deal.Split
+	if f.replacing {
+		put = deal.Replacing
+	}
+	if _, err := put(ctx, f.mesh, f.store, hold, deal.ListIndex(file.Hash), bytes.NewReader(data)); err != nil {
 		return err
 	}
 	f.cache.add(file.Hash, data) // the commit reads it, perhaps before the lead has heard where it is

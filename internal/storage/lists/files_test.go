@@ -3,6 +3,7 @@ package lists
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"braid/internal/ledger/tabledb"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
+	"braid/internal/storage/deal"
 	"braid/internal/storage/store"
 )
 
@@ -58,5 +60,23 @@ func TestAListIsReadWithoutAskingTheLeadUnlessItLiesElsewhere(t *testing.T) {
 	meshtest.Eventually(t, "a/5 is down", func() bool { return !slices.Contains(c.Mesh("a/1").Live(), "a/5") })
 	if got := readAll(owner); got != 0 {
 		t.Errorf("with a node down, the lead was asked %d times", got)
+	}
+}
+
+func TestAListThatReplacesOthersExcusesNoNode(t *testing.T) {
+	c := meshtest.Start(t, "a/0", "a/1")
+	own, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	store.Serve(c.Mesh("a/0"), own)
+	c.Stop("a/1")
+	meshtest.Eventually(t, "a/1 is down", func() bool { return len(c.Mesh("a/0").Live()) == 1 })
+	files := New(c.Mesh("a/0"), own, nil)
+	if err := files.Replacing().Put(t.Context(), "batch", []byte("list")); !errors.Is(err, deal.ErrTooFewCopies) {
+		t.Errorf("a batch's list got %v", err)
+	}
+	if err := files.Put(t.Context(), "load", []byte("list")); err != nil {
+		t.Errorf("a new load's list got %v", err)
 	}
 }
