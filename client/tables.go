@@ -77,7 +77,8 @@ func (c *Client) Drop(ctx context.Context, req *api.DropRequest, unheard ...OnUn
 	return err
 }
 
-// OnUnheard is told, after a drop of some rows, of the sites that did not answer. The loads that those have yet to report stay.
+// OnUnheard is told, after a drop of some rows, of the sites that did not answer. The loads that those have yet to report stay,
+// and hold the jobs that read them until they are dropped or forgone.
 type OnUnheard func(sites []string)
 
 func (c *Client) dropAsNow(ctx context.Context, req *api.DropRequest, onUnheard []OnUnheard) error {

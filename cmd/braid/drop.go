@@ -76,7 +76,8 @@ func dropVerb() *cobra.Command {
 		if err == nil {
 			err = s.Drop(ctx, &req, func(sites []string) {
 				if req.Load == "" && req.Partition+req.Site != "" && (req.Site == "" || slices.Contains(sites, req.Site)) {
-					fmt.Fprintf(os.Stderr, "warning: no answer from %s; rows that were loaded there and not yet reported stay, so run this again once `braid status` shows all sites\n", strings.Join(sites, ", "))
+					fmt.Fprintf(os.Stderr, "warning: no answer from %s; if rows were loaded there and not yet reported, jobs will "+
+						"wait until you drop or forgo those, and its seals must be made again\n", strings.Join(sites, ", "))
 				}
 			})
 		}

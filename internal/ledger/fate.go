@@ -172,32 +172,10 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, sto
 	if fate.Tallied = stock == needed.FilesAt(l.Self.Node().Site()); fate.Tallied {
 		return fate, nil
 	}
-	if fate.Files, err = FilesOf(ctx, l, needed); err != nil {
+	if fate.Files, err = l.Lists().FilesOf(ctx, needed); err != nil {
 		return Fate{}, err
 	}
 	return fate, nil
-}
-
-// FilesOf gives the files that this node's site must hold for a committed load's partitions.
-func FilesOf(ctx context.Context, l *Ledger, load tabledb.Load) (map[piece.Hash]bool, error) {
-	if err := l.CheckLoad(load); err != nil {
-		return nil, err
-	}
-	files := map[piece.Hash]bool{}
-	if file, isFile := load.Sources.File(); isFile {
-		files[file.Hash] = true
-	}
-	if load.Site != l.Self.Node().Site() { // that is all that other sites have of a load
-		return files, nil
-	}
-	splits, lists, err := l.Lists().Stored(ctx, load)
-	for _, s := range splits {
-		files[s.Hash] = true
-	}
-	for _, file := range lists {
-		files[file.Hash] = true
-	}
-	return files, err
 }
 
 // needed keeps the partitions of a load that are in the table, in an open job's pin, or

@@ -39,7 +39,8 @@ func (r Residency) Restrict(ctx context.Context, table string, asked tabledb.Rul
 			return err
 		}
 		rules, err := tabledb.ReadRules(t.TableTxn)
-		if err := cmp.Or(err, h.NeedPause()); err != nil { // a load that is yet to be published may have a restricted value in its partition's name
+		whole, unpaused := h.Whole() // a load that is yet to be published may have a restricted value in its partition's name
+		if err := cmp.Or(err, unpaused); err != nil {
 			return err
 		}
 		if rules.ByTable == nil {
@@ -49,7 +50,7 @@ func (r Residency) Restrict(ctx context.Context, table string, asked tabledb.Rul
 		rule = asked.After(old)
 		rules.ByTable[name] = rule
 		t.Put(tabledb.ResidencyKey, rules)
-		now := h.Latest()
+		now := whole.Latest()
 		if len(now.Columns) > 0 {
 			added := tabledb.Rule{Columns: tabledb.Except(asked.Columns, func(column string) bool { return slices.Contains(old.Columns, column) })}
 			err = added.CheckColumns(table, now.Columns)

@@ -1,7 +1,7 @@
 # M5004: A seal that a cut-off site has confirmed outlives the drop of its rows, and a job finishes without that site's day.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,12 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. Record that version with each seal. When publishing, leave out a seal that covers rows which were dropped since, and tell the site's operator to seal again.
+A drop records, in the table's head, each site that did not pause for it and what it took there (internal/ledger/tabledb/missed.go). A detach does too. A seal has the version that it was judged against.
+One that the drop would have removed, had it been published, counts neither in the site's own view nor in its publication. So the site can load the day again, and jobs wait for its new seal.
+
+The cost: two stored fields, and up to 16 small records in the head for each site that misses drops. A site that seals after the drop, but before it has heard of it, must seal again too, since its rows are gone all the same.
 
 ## The test
 
+`TestADarkSitesSealDoesNotOutliveADropThatWouldHaveRemovedIt` in run/publish, and
 `check/bugs/M5004_seal_of_a_dark_site_outlives_the_drop_of_its_rows.py`.

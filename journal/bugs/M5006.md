@@ -1,7 +1,7 @@
 # M5006: After a cut, a site with a very wide table can never publish that table again.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,8 +23,10 @@ It repeated 2 times in 2.
 
 ## The fix
 
-None yet. The finder proposed this. Bound a publication by its bytes, and halve it after `ErrTooLarge` or a try that ran out of time. One record always fits, since the site's log took it.
+A publication takes only as many records as fit in 2 MB, and always one. If a batch would take along more than that, because its members lie among other loads, they are published one by one.
+The cost is one more encoding of each record.
 
 ## The test
 
+`TestATailOfLargeRecordsIsPublishedInParts` in run/publish, and
 `check/bugs/M5006_site_never_publishes_again_after_a_cut_with_a_wide_table.py`.

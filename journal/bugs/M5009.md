@@ -1,7 +1,7 @@
 # M5009: Dropping a column leaves every site paused, for up to 96 seconds.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,9 @@ The cause, by reading: the first try asks for the pause, and is refused as overt
 
 ## The fix
 
-None yet. The finder proposed this. A change that has relied on a pause lifts it, whoever asked for it.
+Only a barrier gives the whole table, and it notes that the change has relied on the pause. It then lifts that, whoever asked for it, and also after a refusal. It costs nothing, unless two changes share a pause: the slower one then asks again.
 
 ## The test
 
+`TestAChangeLiftsAPauseThatItDidNotAskFor` in run/publish, and
 `check/bugs/M5009_dropping_a_column_leaves_every_site_paused.py`.

@@ -1,7 +1,7 @@
 # M5010: `braid attach` accepts a folder that the site has just loaded, and its rows count twice.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. Every check that reads a table's loads in order to refuse something must first have the tails that it needs, as drops do. Here the attach should pause its own site.
+A first listing commits only against the whole table, so it pauses every site in reach, and is compared with all their loads. The site also publishes its own tail before the folder's paths are compared.
+A site that was out of reach, or a later listing, is judged afterwards (M7052). The cost is one pause, of a second or so, for each attach to a table that sites also load.
 
 ## The test
 
+`TestAnAttachSeesUnpublishedLoads` in run/publish, and
 `check/bugs/M5010_attach_counts_a_folder_twice_if_its_load_is_unpublished.py`.

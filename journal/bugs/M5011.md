@@ -1,7 +1,7 @@
 # M5011: A revert brings back a file that another site has just loaded, and it counts twice with no sign.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. A revert should pause every site in reach, and `FindTwins` should treat rows that a revert has brought back as newly published.
+A revert takes the whole table, so it pauses every site in reach. A site that was out of reach is judged afterwards (M7052).
+The cost is that other sites pause too, for a second or so, and that a revert waits eight seconds for a site that seems to be in reach and does not answer.
 
 ## The test
 
+`TestARevertSeesOtherSitesUnpublishedLoads` in run/publish, and
 `check/bugs/M5011_revert_doubles_a_file_that_another_site_has_yet_to_publish.py`.

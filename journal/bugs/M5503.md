@@ -1,7 +1,7 @@
 # M5503: Dropping a load that a dark site has confirmed says that there is no such load.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,9 @@ The cause (read in the code): `DropAsOf` in internal/ledger/tabledb/drop.go give
 
 ## The fix
 
-None yet. The finder proposed this. Every answer of a drop, also a refusal, names those sites.
+A drop that finds nothing says "not found" only if every site that may have the rows has paused. Otherwise it is refused with the names of the others. The exit code is still 3, and the API's code is that of an invalid request.
 
 ## The test
 
+`TestADropThatFindsNothingNamesTheSitesThatMayHaveIt` in run/publish, and
 `check/bugs/M5503_drop_of_a_dark_sites_load_says_that_there_is_none.py`.

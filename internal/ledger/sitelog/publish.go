@@ -15,11 +15,12 @@ import (
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
+	"braid/internal/ledger/kv"
 	"braid/internal/ledger/tabledb"
 )
 
-// loadsAtOnce keeps a write to about a megabyte, which the slowest link carries well within a try.
-const loadsAtOnce = 128
+// The slowest link carries a write of bytesAtOnce well within a try. Each of its loads may have a list to copy first.
+const loadsAtOnce, bytesAtOnce = 128, 2 << 20
 
 // A Publisher is a node's tabledb.Publisher.
 type Publisher struct {
@@ -130,7 +131,7 @@ func (p *Publisher) publish(ctx context.Context, s Standing, loads []tabledb.Loa
 		if err != nil {
 			return s.Grant, err
 		}
-		mixed, upTo := tabledb.WithBatches(next.Loads, batches, loadsAtOnce)
+		mixed, upTo := firstWrite(next.Loads, batches)
 		if upTo < all[len(all)-1].Positions.Last {
 			next.UpTo = upTo
 		}
@@ -145,6 +146,30 @@ func (p *Publisher) publish(ctx context.Context, s Standing, loads []tabledb.Loa
 		return s.Grant, err
 	}
 	return p.ledger.Publish(ctx, next)
+}
+
+// firstWrite gives the first of some loads, or their batches, that one write can take, and the position that those cover.
+// That is at least one load, which fits, since the site's log has taken it.
+func firstWrite(loads []tabledb.Load, batches []tabledb.Batched) (mixed []tabledb.Load, upTo piece.Position) {
+	for most := loadsAtOnce; ; {
+		mixed, upTo = tabledb.WithBatches(loads, batches, most)
+		fit, bytes := 0, 0
+		for ; fit < len(mixed); fit++ {
+			if bytes += len(kv.Encode(mixed[fit])); bytes > bytesAtOnce && fit > 0 {
+				break
+			}
+		}
+		switch {
+		case fit == len(mixed):
+			return mixed, upTo
+		case fit < most:
+			most = fit
+		case most > 1: // a batch takes along all the loads between its members
+			most /= 2
+		default:
+			most, batches = loadsAtOnce, nil
+		}
+	}
 }
 
 // mirror gives a second site a long list of files, since every site compares its offers with that, even while this one is dark.

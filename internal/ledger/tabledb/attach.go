@@ -183,6 +183,12 @@ func (t *Txn) commitListing(listing Listing, load Load, blobs, lost []clientv3.O
 	if after.Vacated = now.Vacated && !listing.Vacated; !found || now.Since != listing.Since || now.Listings != listing.Listings {
 		return after, fmt.Errorf("the listing of %s has %w", listing.Location, core.ErrChanged)
 	}
+	// A later listing is part of a job, and waits for no site. Each judges its tail against that afterwards (missed.go).
+	if listing.Since == 0 && len(listing.New) > 0 {
+		if _, err := h.WholeInReach(); err != nil {
+			return after, err
+		}
+	}
 	if slices.ContainsFunc(listing.uncompared(h.Latest().Loads, compared), listing.mayRepeat) {
 		return after, errUncompared
 	}
@@ -252,6 +258,10 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		if err != nil || !slices.ContainsFunc(h.Attachments, ended) {
 			return err
 		}
+		all, err := h.WholeInReach()
+		if err != nil {
+			return err
+		}
 		var removed []string
 		lost, at := Losses{}, h.Attachments[slices.IndexFunc(h.Attachments, ended)]
 		for load := range h.All {
@@ -271,7 +281,7 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		h.Through = withThrough(h.Through, at.Site, time.Time{})
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.Latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
-			if err := h.NeedPause(); err != nil {
+			if _, err := h.Whole(); err != nil {
 				return err
 			}
 			h.Grants.endAll(t.Txn, h.Id)
@@ -283,6 +293,7 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		} else if h.hasOnlySnapshots(h.Attachments) {
 			h.Head, _ = h.shapedBy(h.Attachments) // if they disagree, the columns stay, and their next listing says so
 		}
+		h.MissedDrops = t.noteMissed(all, Selection{}, lost)
 		t.Advance(h.Head)
 		return nil
 	})

@@ -62,7 +62,7 @@ func (h History) shapedBy(all []Attachment) (Head, error) {
 	if err != nil || slices.Equal(columns, h.Latest().Columns) {
 		return h.Head, err
 	}
-	if err := h.NeedPause(); err != nil { // loaded rows that have yet to be published need the old columns
+	if _, err := h.Whole(); err != nil { // loaded rows that have yet to be published need the old columns
 		return h.Head, err
 	}
 	return h.reshaped(columns), nil

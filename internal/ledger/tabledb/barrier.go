@@ -8,6 +8,7 @@ package tabledb
 // a write that makes the change's guard fail. So no clock is needed for safety, and any change may use another's pause.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,14 +43,37 @@ func (p pauseNeeded) Error() string {
 	return fmt.Sprintf("sites %v may have loads of table %s that they have not reported", p.sites, p.table)
 }
 
-// NeedPause passes if the version has all loads of some sites, or else of all, and they confirm no more until a later one.
-// A change that guards the version returns its error as it is.
-func (h History) NeedPause(only ...piece.Site) error {
-	sites := slices.DeleteFunc(h.Grants.unpaused(), func(site piece.Site) bool { return len(only) > 0 && !slices.Contains(only, site) })
-	if len(sites) == 0 {
-		return nil
+// A Whole is a version of a table that has every load which its sites have confirmed, and they confirm no more until a
+// later one. A History has only what is published. So a change that goes by which rows there are takes a Whole.
+type Whole struct{ History }
+
+// Unheard lists the sites that a change does without. Each judges its tail against the change later (missed.go).
+func (w Whole) Unheard() []piece.Site { return w.Grants.unpaused() }
+
+// Whole needs every site. A change that guards the version returns its error as it is.
+func (h History) Whole() (Whole, error) { return Whole{h}, h.needPause(h.Grants.unpaused()) }
+
+// WholeInReach is Whole for a change that goes on without the sites that do not answer, other than some that it needs.
+// The version must come from Txn.History within a change.
+func (h History) WholeInReach(needed ...piece.Site) (Whole, error) {
+	err := cmp.Or(h.needPauseAt(needed...), h.barrier.needPauseInReach(h))
+	return Whole{h}, err
+}
+
+// needPauseAt passes if the version has all loads of some sites.
+func (h History) needPauseAt(sites ...piece.Site) error {
+	return h.needPause(Except(sites, func(site piece.Site) bool { return !h.Grants.Of(site).MayHaveTail() }))
+}
+
+// needPause asks for the pause of some sites. If there are none, the change relies on the pauses that there are.
+func (h History) needPause(unpaused []piece.Site) error {
+	if len(unpaused) > 0 {
+		return pauseNeeded{id: h.Id, table: h.Name, sites: unpaused}
 	}
-	return pauseNeeded{id: h.Id, table: h.Name, sites: sites}
+	if b := h.barrier; b != nil && slices.ContainsFunc(h.Grants, Grant.isHeld) {
+		b.lifts, b.paused = h.Id, h.Grants
+	}
+	return nil
 }
 
 func (all Grants) unpaused() (sites []piece.Site) {
@@ -64,8 +88,10 @@ func (all Grants) unpaused() (sites []piece.Site) {
 // A Barrier is what one change has asked of the sites.
 type Barrier struct {
 	ledger *Ledger
-	// asked is the id of the table whose grants it must open again, if it has asked any site.
-	asked string
+	// lifts is the id of the table whose grants it must open again, since it has asked for a pause or relied on one.
+	lifts string
+	// hasAsked says that it has asked some site itself.
+	hasAsked bool
 	// paused are the grants that the present try has relied on.
 	paused Grants
 	// silent are the sites that did not answer.
@@ -112,9 +138,9 @@ type Barriers struct{ Ledger *Ledger }
 // New gives the barrier for one change.
 func (bs Barriers) New() *Barrier { return &Barrier{ledger: bs.Ledger} }
 
-// needPauseInReach is History.NeedPause for a change that goes on without the sites that do not answer.
+// needPauseInReach asks the sites that may answer. By itself, it does not lift a pause that it finds.
 func (b *Barrier) needPauseInReach(h History) error {
-	if b.asked == "" {
+	if !b.hasAsked {
 		b.first = h.Version
 	}
 	sites := Except(h.Grants.unpaused(), func(site piece.Site) bool { return slices.Contains(b.silent, site) || !b.ledger.InReach(site) })
@@ -126,7 +152,7 @@ func (b *Barrier) needPauseInReach(h History) error {
 
 // await asks some sites to pause, and gives those that have not in time.
 func (b *Barrier) await(ctx context.Context, need pauseNeeded) (silent []piece.Site, _ error) {
-	b.asked = need.id
+	b.lifts, b.hasAsked = need.id, true
 	isAmong := func(g Grant) bool { return slices.Contains(need.sites, g.Site) }
 	for ends := time.Now().Add(answerWithin); ; {
 		h, err := view(ctx, b.ledger.Local(), func(t *Txn) (History, error) { return t.PeekHistory(need.id) })
@@ -165,21 +191,22 @@ func (b *Barrier) set(ctx context.Context, table string, state GrantState, chose
 
 // lift may fail, since the sites go on by themselves in the end.
 func (b *Barrier) lift(ctx context.Context) {
-	if b.asked == "" {
+	if b.lifts == "" {
 		return
 	}
-	if h, err := view(ctx, b.ledger.Local(), func(t *Txn) (History, error) { return t.PeekHistory(b.asked) }); err == nil && slices.ContainsFunc(h.Grants, Grant.isHeld) {
-		_ = b.set(core.ApartFromCall(ctx), b.asked, GrantOpen, Grant.isHeld)
+	if h, err := view(ctx, b.ledger.Local(), func(t *Txn) (History, error) { return t.PeekHistory(b.lifts) }); err == nil && slices.ContainsFunc(h.Grants, Grant.isHeld) {
+		_ = b.set(core.ApartFromCall(ctx), b.lifts, GrantOpen, Grant.isHeld)
 	}
 }
 
 func (g Grant) isHeld() bool { return g.State == GrantAsked || g.State == GrantPaused }
 
-// saw notes a table that the try has read.
-func (b *Barrier) saw(h History) {
-	if b != nil && b.asked == h.Id {
+// saw notes a table that the try has read and guarded, and lets that version ask for pauses.
+func (b *Barrier) saw(h History) History {
+	if h.barrier = b; b != nil && b.lifts == h.Id {
 		b.paused = h.Grants
 	}
+	return h
 }
 
 // liftWith opens the grants in the change's own write, which spares the sites the wait for another. A grant that the change writes is left to it.
@@ -188,10 +215,10 @@ func (b *Barrier) liftWith(t *kv.Txn) {
 		return
 	}
 	for _, g := range b.paused {
-		isOwn := func(write clientv3.Op) bool { return string(write.KeyBytes()) == GrantKey(b.asked, g.Site) }
+		isOwn := func(write clientv3.Op) bool { return string(write.KeyBytes()) == GrantKey(b.lifts, g.Site) }
 		if g.isHeld() && !slices.ContainsFunc(t.Writes, isOwn) {
 			g.State = GrantOpen
-			g.put(t, b.asked)
+			g.put(t, b.lifts)
 		}
 	}
 }
@@ -209,7 +236,7 @@ func (bs Barriers) Flush(ctx context.Context, tables ...string) (silent []piece.
 			if left = h.Grants.unpaused(); err != nil {
 				return err
 			}
-			return t.Barrier.needPauseInReach(h)
+			return t.Barrier.needPauseInReach(h) // a drop that was overtaken has kept its pause for its next try
 		})
 		return left, err
 	})
@@ -238,7 +265,7 @@ func (bs Barriers) GiveBack(ctx context.Context, table string, site piece.Site) 
 			return err
 		}
 		h.Grants.Of(site).End(t.Txn, h.Id)
-		return h.NeedPause(site)
+		return h.needPauseAt(site)
 	})
 }
 
@@ -260,7 +287,7 @@ func (bs Barriers) pauseAll(ctx context.Context, site piece.Site, change func(*T
 				return err
 			}
 			change(t, h)
-			return h.NeedPause(site)
+			return h.needPauseAt(site)
 		})
 	})
 	return err

@@ -77,7 +77,7 @@ func (h History) widened(own drift.Schema, stats []piece.Stats, attached []Attac
 	}
 	agreed, drifted := both.Columns, Drifted(table, both.Columns)
 	for narrow, wide := range pairs(drifted, agreed) {
-		if err := h.NeedPause(); err != nil && mayLoseSome(narrow, wide) {
+		if _, err := h.Whole(); err != nil && mayLoseSome(narrow, wide) {
 			return h.Head, err
 		}
 	}

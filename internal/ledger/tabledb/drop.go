@@ -165,9 +165,9 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		if whole && h.DroppedAt > upTo {
 			return nil // this is a repeat, or another drop has done its work
 		}
-		unpaused := t.Barrier.needPauseInReach(h)
+		all, unpaused := h.WholeInReach()
 		if whole {
-			unpaused = h.NeedPause()
+			all, unpaused = h.Whole()
 		}
 		isFirstTry := upTo >= t.Barrier.first
 		if err := cmp.Or(unpaused, h.refuseAttached(s), h.refuseFolded(s.Load), checkMeant(h.Latest(), s), h.Latest().checkHandedOver(s, isFirstTry)); err != nil {
@@ -179,7 +179,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		} else if whole && asOf < h.Version {
 			return fmt.Errorf("table %s has %w; nothing was dropped, so drop it again", table, errGained)
 		}
-		now := t.drop(h, s, asOf)
+		now := t.drop(all, s, asOf)
 		switch _, known := h.answering(s.Load); {
 		case len(t.Writes) > 0 && version == 0: // its client saw no such table
 			dropped = now
@@ -187,11 +187,21 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 		case len(t.Writes) > 0:
 			dropped = now
 		case !t.Unsure && (isFirstTry || s.Load != "" && !known):
-			return fmt.Errorf("table %s%v: %w; `braid loads %[1]s` lists what it has", table, s, core.ErrNotFound)
+			return all.nothingToDrop(table, s)
 		}
 		return nil
 	})
 	return dropped, err
+}
+
+// nothingToDrop says that the rows do not exist only if every site that may have them has answered.
+func (w Whole) nothingToDrop(table string, s Selection) error {
+	unheard := Except(w.Unheard(), func(site piece.Site) bool { return cmp.Or(s.Site, site) != site })
+	if _, known := w.answering(s.Load); len(unheard) == 0 || known {
+		return fmt.Errorf("table %s%v: %w; `braid loads %[1]s` lists what it has", table, s, core.ErrNotFound)
+	}
+	return fmt.Errorf("%w: table %s%v: no site that answered has such rows, but sites %v are out of reach and may have "+
+		"loaded them; nothing was dropped, so run this again when those are back", core.ErrInvalid, table, s, unheard)
 }
 
 var errGained = fmt.Errorf("%w, by gaining rows", core.ErrChanged)
@@ -228,8 +238,8 @@ func (s Selection) names(seal Seal) bool {
 	return s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && s.contains(seal.Partition)
 }
 
-func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
-	lost := Losses{}
+func (t *Txn) drop(all Whole, s Selection, upTo int64) (dropped Partition) {
+	h, lost := all.History, Losses{}
 	for load := range h.All {
 		t.Rewrite(load, func(p Partition) Partition {
 			if load.Since == 0 || load.entered() > upTo || !s.takes(load, p) {
@@ -244,7 +254,7 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 			return p
 		})
 	}
-	if undo := rowsOnly; len(t.Writes) > 0 && s != (Selection{}) && h.NeedPause() == nil { // a dark site may have loads in the wider types
+	if undo := rowsOnly; len(t.Writes) > 0 && s != (Selection{}) && len(all.Unheard()) == 0 { // a dark site may have loads in the wider types
 		if s.Load != "" {
 			undo = typesToo
 		}
@@ -268,11 +278,11 @@ func (t *Txn) drop(h History, s Selection, upTo int64) (dropped Partition) {
 	}
 	if whole && h.Latest().exists() {
 		h.Declaration, h.LastDropped, h.Losers, h.FailedLoads, h.Retention = Declaration{}, nil, nil, nil, Retention{}
-		h.Withdrawn, h.Through = nil, nil
+		h.Withdrawn, h.Through, h.MissedDrops = nil, nil, nil
 		h.Grants.endAll(t.Txn, h.Id)
 		t.Advance(h.reshaped(nil))
 	} else if len(t.Writes) > 0 || len(h.Attachments) < attached {
-		h.Grants.noteMissed(t.Txn, h.Head)
+		h.MissedDrops = t.noteMissed(all, s, lost)
 		t.Advance(h.Head)
 	}
 	return dropped

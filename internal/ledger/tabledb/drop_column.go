@@ -50,7 +50,7 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 		case now.PartitionColumns()[name]:
 			return fmt.Errorf("%w: table %s is partitioned by %q; drop those partitions first", core.ErrInvalid, table, column)
 		}
-		if err := h.NeedPause(); err != nil {
+		if _, err := h.Whole(); err != nil {
 			return err
 		}
 		h.DroppedColumns = append(slices.Clone(h.DroppedColumns), droppedColumn{name, h.Version + 1})

@@ -276,3 +276,25 @@ func (ls Lists) Stored(ctx context.Context, load Load) (splits []piece.Split, li
 	}
 	return slices.DeleteFunc(load.own(index.Splits()), piece.Split.InPlace), append(index.PageFiles(), load.Splits.Index), nil
 }
+
+// FilesOf gives the files that this node's site must hold for a committed load's partitions.
+func (ls Lists) FilesOf(ctx context.Context, load Load) (map[piece.Hash]bool, error) {
+	if err := ls.l.CheckLoad(load); err != nil {
+		return nil, err
+	}
+	files := map[piece.Hash]bool{}
+	if file, isFile := load.Sources.File(); isFile {
+		files[file.Hash] = true
+	}
+	if load.Site != ls.l.Self.Node().Site() { // that is all that other sites have of a load
+		return files, nil
+	}
+	splits, lists, err := ls.Stored(ctx, load)
+	for _, s := range splits {
+		files[s.Hash] = true
+	}
+	for _, file := range lists {
+		files[file.Hash] = true
+	}
+	return files, err
+}

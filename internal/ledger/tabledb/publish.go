@@ -107,7 +107,7 @@ func (p Publication) addNews(t *Txn, h History, g Grant) (_ Head, changed bool) 
 	sealed := map[string]bool{}
 	for _, e := range p.Tail.Events {
 		switch seal := (Seal{g.Site, e.Sealed}); {
-		case e.At <= g.Published || e.At > p.UpTo:
+		case e.At <= g.Published || e.At > p.UpTo || h.voids(g.Site, e):
 		case e.Sealed != "" && !sealed[e.Sealed] && !slices.Contains(h.seals, seal):
 			sealed[e.Sealed] = true
 			t.Put(sealKey(p.Tail.Name, seal), seal)

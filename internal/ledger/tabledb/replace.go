@@ -393,10 +393,11 @@ func (t *Txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		return back, err
 	}
 	old := h.Latest().ReplacedBy(id)
-	if err := cmp.Or(h.NeedPause(notes.Site), h.checkRevert(id, old, notes.Site, may.Administrator)); err != nil {
+	all, err := h.WholeInReach(notes.Site)
+	if err := cmp.Or(err, h.checkRevert(id, old, notes.Site, may.Administrator)); err != nil {
 		return back, err
 	}
-	if err := t.refuseLoadedSince(h, id, old); err != nil {
+	if err := t.refuseLoadedSince(all, id, old); err != nil {
 		return back, err
 	}
 	if _, open := h.Load(notes.ID); !open {
@@ -407,7 +408,7 @@ func (t *Txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		t.bringBack(h, load.ID, id)
 	}
 	narrow := h.narrowed(func(load Load, _ Partition) bool { return load.isPartOf(id) }, columnsToo)
-	if err := h.NeedPause(); err != nil && len(narrow.Shapes) > len(h.Shapes) {
+	if _, err := h.Whole(); err != nil && len(narrow.Shapes) > len(h.Shapes) {
 		if !may.KeepTypes {
 			return back, err
 		}
@@ -499,7 +500,7 @@ func (h History) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 
 // refuseLoadedSince stops a revert if a file that it would bring back has since been loaded or attached in another partition,
 // or at another site. Those loads were compared only with the rows that the table had then.
-func (t *Txn) refuseLoadedSince(h History, id piece.Owner, old []Load) error {
+func (t *Txn) refuseLoadedSince(h Whole, id piece.Owner, old []Load) error {
 	now, site := h.Latest(), old[0].Origin()
 	version := old[0].Partitions[0].Until
 	gained := slices.DeleteFunc(now.GainedSince(version), func(load Load) bool {

@@ -38,7 +38,7 @@ func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error
 		if !d.isEmpty() && len(d.Sites) == 0 && !h.Latest().exists() {
 			return fmt.Errorf("table %s: %w; load it first", table, core.ErrNotFound)
 		}
-		if err := t.Barrier.needPauseInReach(h); err != nil { // it is also how jobs are told to do without a dark site
+		if _, err := h.WholeInReach(); err != nil { // it is also how jobs are told to do without a dark site
 			return err
 		}
 		for _, seal := range h.seals {
@@ -126,7 +126,7 @@ func (e *errand) seal(ctx context.Context, partition string, despiteFailure bool
 				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", core.ErrInvalid, name, seal.Site)
 			}
 		}
-		event := Event{Sealed: name}
+		event := Event{Sealed: name, Judged: h.Version}
 		a.h = h.with(seal.Site, event)
 		a.strikeSettled()
 		a.save()

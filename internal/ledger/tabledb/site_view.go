@@ -209,7 +209,7 @@ func (t *LogTxn) siteView() (History, error) {
 		h.withTail = slices.Clip(h.index.loads[:committedBy(h.index.loads, unpublished+tail[len(tail)-1].Since)])
 	}
 	for _, event := range t.log.Log.Events {
-		if event.At > after {
+		if event.At > after && !h.voids(site, event) {
 			h = h.with(site, event)
 		}
 	}

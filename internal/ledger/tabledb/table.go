@@ -375,6 +375,8 @@ type Head struct {
 	Withdrawn []string        `cbor:"257,keyasint,omitempty"`
 	// Through is as in Table.
 	Through map[piece.Site]time.Time `cbor:"301,keyasint,omitempty"`
+	// MissedDrops are the oldest first.
+	MissedDrops []MissedDrop `cbor:"450,keyasint,omitempty"`
 	// Log is set only in a site's log.
 	Log LogHead `cbor:"400,keyasint,omitzero"`
 
@@ -405,6 +407,8 @@ type History struct {
 	sums     *statSums
 	// withTail, in a site's view, has the latest version's loads and then those that only the site's log has.
 	withTail []Load
+	// barrier is that of the change which has guarded this version.
+	barrier *Barrier
 }
 
 // All goes through the open loads, and then the committed ones.

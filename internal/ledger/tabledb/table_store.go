@@ -47,8 +47,7 @@ func DecodeSeal(stored *mvccpb.KeyValue) (seal Seal, err error) {
 func (t *Txn) History(id string) (History, error) {
 	h, err := t.PeekHistory(id)
 	t.Guard(VersionPrefix+id, h.Version)
-	t.Barrier.saw(h)
-	return h, err
+	return t.Barrier.saw(h), err
 }
 
 // PeekHistory reads a table, and guards none of it.

@@ -60,6 +60,8 @@ type Event struct {
 	At      piece.Position `cbor:"1,keyasint,omitempty"`
 	Sealed  string         `cbor:"2,keyasint,omitempty"`
 	Through time.Time      `cbor:"3,keyasint,omitzero"`
+	// Judged is the version of the table that a seal was checked against.
+	Judged int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Positions say where in its site's log a load was confirmed, or the first and the last of those that it was merged from.

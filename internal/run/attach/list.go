@@ -52,8 +52,19 @@ type lister struct {
 	tabledb.Listing
 }
 
+// tableFor reads the table. For a new attachment it has all of this site's loads, which refuseLoaded goes by.
+func (d *desk) tableFor(ctx context.Context, q Question) (tabledb.Table, error) {
+	table, err := d.Ledger.Table(ctx, q.Table)
+	if _, attached := table.Attachment(d.site); err != nil || attached || q.New == nil || !table.Grants.Of(d.site).MayHaveTail() {
+		return table, err
+	} else if err := d.Ledger.Log.Publisher.Flush(core.ApartFromCall(ctx), tabledb.TableID(q.Table)); err != nil {
+		return table, err
+	}
+	return d.Ledger.Table(ctx, q.Table)
+}
+
 func (d *desk) list(ctx context.Context, q Question, known *memory, tell func(string)) (Answer, error) {
-	table, err := d.Ledger.Table(ctx, q.Table) // before the files, so that a commit proves their order
+	table, err := d.tableFor(ctx, q) // before the files, so that a commit proves their order
 	if err != nil && !errors.Is(err, core.ErrNotFound) {
 		return Answer{}, err
 	}

@@ -128,7 +128,7 @@ func (d *Manager) checkLoad(ctx context.Context, p parting, load ledger.KeptLoad
 		need = 0
 	}
 	if err == nil && !open && fate.Life == ledger.Alive { // jobs read it in the site's log
-		fate.Files, err = ledger.FilesOf(asking, book, load.Record)
+		fate.Files, err = book.Lists().FilesOf(asking, load.Record)
 	}
 	switch {
 	case open && p.down:

@@ -1,0 +1,70 @@
+package tabledb
+
+// This file records a drop for the sites that did not pause for it, and judges their tails against it when they return.
+//
+// A seal that knew nothing of the drop vouches for rows that are gone, so it does not count. A load that the drop would
+// have taken stays, since only clocks say which came first. But jobs wait until the user has dropped it or forgone that.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"braid/internal/base/piece"
+)
+
+// A MissedDrop took rows or seals of a site that may have had more in its log.
+type MissedDrop struct {
+	Site piece.Site `cbor:"1,keyasint"`
+	// Version is the table's first without them. Published is how far the ledger had the site's log then.
+	Version   int64          `cbor:"2,keyasint"`
+	Published piece.Position `cbor:"3,keyasint,omitempty"`
+	At        time.Time      `cbor:"4,keyasint,omitzero"`
+	// Named says that it was for all of the site's rows and seals in Partition, which is as in a Selection.
+	Named     bool   `cbor:"5,keyasint,omitempty"`
+	Partition string `cbor:"6,keyasint,omitempty"`
+	// Lost has the partitions in which the site lost rows, as Brief gives them.
+	Lost []string `cbor:"7,keyasint,omitempty"`
+}
+
+// missedDropsKept is for each site. Beyond it the two oldest become one, which stands for every partition.
+const missedDropsKept = 16
+
+// noteMissed tells the sites that have not paused of a drop, and gives the head's MissedDrops. An empty selection names
+// no rows. A site that has paused has published all that came before, so only its log's last minute needs its records.
+func (t *Txn) noteMissed(w Whole, s Selection, lost Losses) (all []MissedDrop) {
+	w.Grants.noteMissed(t.Txn, w.Head)
+	for _, g := range w.Grants {
+		own := Except(w.MissedDrops, func(d MissedDrop) bool { return d.Site != g.Site || g.State == GrantEnded })
+		d := MissedDrop{Site: g.Site, Version: w.Version + 1, Published: g.Published, At: t.Ledger.Latest()}
+		if d.Named = s != (Selection{}) && s.Load == "" && cmp.Or(s.Site, g.Site) == g.Site; d.Named {
+			d.Partition = s.Partition
+		}
+		for who, partitions := range lost {
+			if who.origin == g.Site || who.heir == g.Site {
+				d.Lost = Brief(slices.Concat(d.Lost, partitions))
+			}
+		}
+		if g.MayHaveTail() && (d.Named || len(d.Lost) > 0) {
+			own = append(own, d)
+		}
+		if len(own) > missedDropsKept {
+			own[1].Published, own[1].Named, own[1].Partition = own[0].Published, true, ""
+			own = own[1:]
+		}
+		all = append(all, own...)
+	}
+	return all
+}
+
+// voids reports whether a drop that a site had not heard of would have removed the seal of one of its events.
+func (h History) voids(site piece.Site, e Event) bool {
+	seal := Seal{site, e.Sealed}
+	return e.Sealed != "" && slices.ContainsFunc(h.MissedDrops, func(d MissedDrop) bool {
+		if d.Site != site || d.Version <= e.Judged {
+			return false
+		}
+		now := h.Latest()
+		return d.Named && Selection{Partition: d.Partition}.In(now).names(seal) || slices.ContainsFunc(d.Lost, now.shutOutBy(seal))
+	})
+}
