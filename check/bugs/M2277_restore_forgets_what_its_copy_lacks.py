@@ -12,6 +12,8 @@ with plain("a/1") as c:
     c.stop()
     shutil.rmtree(c.folder("a/1") / "data/site-log")  # which has a load for only a minute or so
     restore_backup(c)
+    assert "may have lost its newest loads" in c.answer_or_wait("SELECT sum(k) FROM t", lasting=1)[2]
+    c.must("forgo", "t", site="a")
     rows = answer(c, "SELECT sum(k) FROM t")[1]
     assert rows in (["1"], ["21"]), rows
 verdict(rows == ["21"], f"after the restore the sum is {rows}")

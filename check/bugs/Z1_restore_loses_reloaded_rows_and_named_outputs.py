@@ -28,6 +28,8 @@ with plain("a/1", "b/1", "c/1") as c:
     await_sweeps(c)
 
     restore_backup(c)
+    assert "may have lost its newest loads" in c.answer_or_wait("FROM corrected", lasting=1)[2], "the forgotten correction held no job"
+    c.must("forgo", "corrected", site="a")
     total = lambda name: answer(c, f"SELECT sum(k + 0) FROM {name}")
     assert (total("corrected")[1], total("once")[1]) == (["150"], ["154"]), "a control failed"
     table, output = total("reloaded"), total("report")

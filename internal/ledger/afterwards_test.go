@@ -76,3 +76,35 @@ func TestAFileThatADarkSitePassesOverIsOwedIfItsRowsWereDroppedMeanwhile(t *test
 		})
 	}
 }
+
+// The site cannot tell yet that it is cut off, but the ledger's leader does not answer it.
+func TestAnOfferOfOldAndNewFilesIsNotedUnlessTheLeaderAnswers(t *testing.T) {
+	f := setUp(t)
+	old := at(1, "day=1", "x")
+	f.add("a", plainly, old)
+	ok(f.offer("a", plainly, old, at(2, "day=2", "y")))
+	f.same(f.tail("a").Relied.Partitions, []string{})
+
+	f.kv.cutOff.Store(true)
+	ok(f.offer("a", plainly, old, at(3, "day=3", "z")))
+	f.same(f.tail("a").Relied.Partitions, []string{"day=1"})
+}
+
+func TestADarkSiteOwesOnlyTheDroppedFilesThatItPassedOver(t *testing.T) {
+	f := setUp(t)
+	passed, other := at(1, "day=1", "x"), at(2, "day=1", "y")
+	loads := []tabledb.Load{f.add("b", plainly, at(3, "day=1", "z")), f.add("a", plainly, other), f.add("a", plainly, passed)}
+	f.Log.InReach = func() bool { return false }
+	f.same(ok(f.offer("a", plainly, passed)).ID, "")
+
+	elsewhere := f.at("b")
+	elsewhere.InReach = func(site piece.Site) bool { return site != "a" }
+	for i, owed := range [][]string{nil, nil, {"day=1"}} {
+		ok(elsewhere.DropAsOf(f.ctx, "t", tabledb.Selection{Load: loads[i].ID}, 0))
+		f.same(f.tail("a").Owed.Partitions, owed)
+	}
+	f.Log.InReach = func() bool { return true }
+	ok(0, f.tidyLogs("t", time.Time{}))
+	f.add("a", plainly, passed)
+	f.same(len(f.tail("a").Owed.Partitions), 0)
+}

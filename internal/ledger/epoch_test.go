@@ -2,7 +2,12 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/kv"
@@ -23,10 +28,10 @@ func TestALogThatMayHaveLostWritesOwesEachGrantedTableOnce(t *testing.T) {
 	f.prepare(sitelog.Epoch{})
 	f.load("t", "a", file{"x", "day=1"})
 	f.load("other", "b", file{"y", "day=1"})
-	f.prepare(sitelog.Epoch{Number: 1}) // after a restore
+	f.prepare(sitelog.Epoch{LedgerEra: 1}) // after a restore
 	f.same(len(f.tail("a").Owed.Partitions), 0)
 
-	lost := sitelog.Epoch{Number: 2, MayLack: true}
+	lost := sitelog.Epoch{Number: 2, LedgerEra: 2}
 	f.prepare(lost)
 	f.same(ok(f.Table(f.ctx, "t")).Failures("a")[0].Partitions, []string{""})
 	f.same(ok(f.Log.Read(f.ctx, tabledb.TableID("other"))).Name, "")
@@ -67,6 +72,7 @@ func TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile(t *testing.T) {
 	safe := confirm("y")
 	f.dropRows(tabledb.Selection{Partition: "day=1"})
 	confirm("x")
+	ok(f.commit(ok(f.begin("t", "a", file{"z", "day=2"})), numbers))
 
 	restored := ledgertest.Open(restore(), f.Self, f.Files, 2)
 	log := sitelog.New(f.Log.Log.Store, &restored.TableDB)
@@ -74,5 +80,41 @@ func TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile(t *testing.T) {
 	ok(0, log.Publisher.Flush(f.ctx, idOfT()))
 	loads := ok(restored.Table(f.ctx, "t")).Loads
 	f.same([]any{len(loads), loads[len(loads)-1].ID}, []any{2, safe})
-	f.same(ok(log.Read(f.ctx, idOfT())).Owed.Partitions, []string{"day=1"}) // by its time, that load came after the restore
+	f.same(ok(log.Read(f.ctx, idOfT())).Owed.Partitions, []string{"day=2"}) // the table has x again
+}
+
+// Retention has the site sum up its receipts, as their age or their number would.
+func TestARestoreOwesOldLoadsByTheirPartitions(t *testing.T) {
+	f := setUp(t)
+	f.prepare(sitelog.Epoch{})
+	f.load("t", "a", file{"saved", "day=2024-01-01"})
+	restore := ledgertest.Backup(t, ok(f.Voters.Pick(f.ctx)))
+	f.load("t", "a", file{"summed up", "day=2024-01-02"})
+	f.load("t", "a", file{"recent", "day=2024-01-09"})
+	ok(0, f.Retain(f.ctx, "t", 3, false))
+	ok(f.Expire(f.ctx, time.Date(2024, 1, 10, 1, 0, 0, 0, time.UTC)))
+	f.trimLogs()
+	ok(0, f.tidyLogs("t", time.Time{}))
+
+	log := sitelog.New(f.Log.Log.Store, &ledgertest.Open(restore(), f.Self, f.Files, 2).TableDB)
+	ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
+	var owed []string
+	for _, o := range ok(log.Read(f.ctx, idOfT())).Owed.Owing {
+		owed = append(owed, fmt.Sprint(o.Partition, ": ", o.Files))
+	}
+	f.same(slices.Sorted(slices.Values(owed)), []string{"day=2024-01-02: 0", "day=2024-01-09: 1"})
+}
+
+func TestARestoreOwesAllPartitionsForLoadsOfAnEarlierRelease(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"saved", "day=1"})
+	restore := ledgertest.Backup(t, ok(f.Voters.Pick(f.ctx)))
+	f.load("t", "a", file{"later", "day=2"})
+	f.trimLogs()
+	ok(f.kv.Delete(f.ctx, "~log/a/receipt/", clientv3.WithPrefix()))
+	f.prepare(sitelog.Epoch{})
+
+	log := sitelog.New(f.Log.Log.Store, &ledgertest.Open(restore(), f.Self, f.Files, 2).TableDB)
+	ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
+	f.same(len(ok(log.Read(f.ctx, idOfT())).Owed.Partitions), 1)
 }

@@ -76,6 +76,8 @@ type flakyKV struct {
 	overtake atomic.Pointer[func()]
 	// leaderless fails every write, and applies none.
 	leaderless atomic.Bool
+	// cutOff fails every call that needs the ledger's leader.
+	cutOff atomic.Bool
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
 	lose atomic.Pointer[func()]
 	// losesAsking lets that be the write that asks sites to pause, which is otherwise spared.
@@ -127,7 +129,7 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	if others := t.kv.overtake.Load(); others != nil && t.writes {
 		(*others)()
 	}
-	if t.writes && t.kv.leaderless.Load() {
+	if t.writes && t.kv.leaderless.Load() || t.round && !t.isLog && t.kv.cutOff.Load() {
 		return nil, errors.New("there is no leader")
 	}
 	resp, err := t.Txn.Commit()

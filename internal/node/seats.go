@@ -28,17 +28,23 @@ func (c Config) takeSeats(m *mesh.Mesh, files tabledb.Files) (*voter.Voter, *vot
 	book.InReach = func(s piece.Site) bool { return s == c.Name.Site() || m.Reachable(s) }
 	kept := c.outbox(m)
 	kept.serve()
-	siteLog, err := voter.StartSiteLog(m, voter.SiteLogConfig{
+	var siteLog *voter.SiteLog
+	open := func(store kv.Store) *sitelog.Log {
+		log := sitelog.New(store, &book.TableDB)
+		log.Disown = siteLog.Disown
+		return log
+	}
+	siteLog, err = voter.StartSiteLog(m, voter.SiteLogConfig{
 		Dir: c.SiteLogDir(), MemoDir: filepath.Join(c.Identity, siteLogMemo), Ledger: book,
 		Prepare: func(ctx context.Context, store kv.Store, epoch sitelog.Epoch) error {
-			return sitelog.Preparation{Log: sitelog.New(store, &book.TableDB), Epoch: epoch, KeptNotices: kept.gather}.Run(ctx)
+			return sitelog.Preparation{Log: open(store), Epoch: epoch, KeptNotices: kept.gather}.Run(ctx)
 		},
 	})
 	if err != nil {
 		seat.Close()
 		return nil, nil, fmt.Errorf("start the site's log: %w", err)
 	}
-	book.Log = sitelog.New(siteLog.Store(), &book.TableDB)
+	book.Log = open(siteLog.Store())
 	book.Log.Publishing.CheckRoom = func(ctx context.Context) error { return keep.CheckLedgerQuota(ctx, book) }
 	book.Log.InReach = func() bool {
 		sites := m.Sites()

@@ -1,7 +1,7 @@
 # M5008: A site whose machine was restored from a snapshot confirms new loads that no job ever reads.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -24,8 +24,11 @@ The restored `<data>/site-log` passes for current, and hands out old positions a
 
 ## The fix
 
-None yet. The finder proposed this. Before a site confirms anything in a table, require that its log's position is at least the grant's `Published` and `Claim`. If it is not, treat the log as an old disk, and begin a new epoch. The manual's step should name `<data>/site-log` too.
+`sitelog.Log.Prove` checks that the log has every write that a grant relies on, by its position and its timeline ([the design](../logs-and-restores.md)).
+It runs when a node first uses the log, whenever a publisher reads a table, and before a job's cut. A log that fails it stops, begins a new epoch, and owes its tables as a lost log does.
+
+It costs one write to the log when a voter starts, one read of the log for each publication, and one of the ledger's nearest member for each cut. A grant has a new field.
 
 ## The test
 
-`check/bugs/M5008_site_restored_from_a_machine_snapshot_confirms_loads_that_no_job_reads.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5008_site_restored_from_a_machine_snapshot_confirms_loads_that_no_job_reads.py`.

@@ -1,7 +1,7 @@
 # M5400: After a machine is put back from a snapshot as the manual says, its site confirms loads that never count.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ The manual's step leaves `<data>/site-log`, which is as old as the snapshot and 
 
 ## The fix
 
-None yet. The finder proposed this. A log whose revision is below any grant's `Published` or `Claim` has gone back in time, so it must begin a new epoch, with its debts, before it confirms anything. The manual should also name `site-log`.
+It is the same bug as [M5008](M5008.md). The manual's step now names `<data>/site-log` too.
+
+It costs one write to the log when a voter starts, one read of the log for each publication, and one of the ledger's nearest member for each cut. A grant has a new field.
 
 ## The test
 
-`check/bugs/M5400_machine_put_back_from_a_snapshot_loses_its_next_loads.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5400_machine_put_back_from_a_snapshot_loses_its_next_loads.py`.

@@ -1,7 +1,7 @@
 # M5401: A load that is redone between two restores counts twice.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,11 @@ Files 1, 2 and 3 are loaded after a backup. The operator restores that backup an
 
 ## The fix
 
-None yet. The finder proposed this. Keep a load across a restore only if it was confirmed in the history that the restored ledger continues. Record the ledger's era in the load, or check that the grant's `Published` and `Claim` are not above what the load saw.
+The log notes where it last followed a restore. If a later restore brings a table from before that point, the log keeps none of its unpublished loads.
+It owes those of their files that the table lacks, and here the table has them all.
+
+After a second restore a site may have to load again what it could have kept.
 
 ## The test
 
-`check/bugs/M5401_load_between_two_restores_counts_twice.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5401_load_between_two_restores_counts_twice.py`.

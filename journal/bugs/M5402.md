@@ -1,7 +1,7 @@
 # M5402: Going back after a restore silently loses every load that sites confirmed while the ledger was down.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,11 @@ Two of three voters lose their ledger. Site c goes on loading, and confirms 3, 4
 
 ## The fix
 
-None yet. The finder proposed this. Set such loads aside in the log for the day of grace, and take them back, or owe them, if a later restore has their version. More generally, owe all partitions whenever an own copy is restored and the log has dropped loads beyond that copy's `Published`.
+Each commit leaves a receipt in the site's log. After a restore the site keeps the loads that continue the restored table, and owes the files of all others ([the design](../logs-and-restores.md)).
+The receipts and the debts outlast the first restore. The site also keeps more: a load stays if only other loads have been added between the backup and the version that it was judged against.
+
+It costs one more record in each commit's write. After a restore, jobs wait until the site's later files have been loaded again, or forgone.
 
 ## The test
 
-`check/bugs/M5402_going_back_after_a_restore_loses_the_outages_loads.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5402_going_back_after_a_restore_loses_the_outages_loads.py`.

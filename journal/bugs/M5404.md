@@ -1,7 +1,7 @@
 # M5404: After a restore, jobs finish without the rows of a failed load that the backup still owed.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,10 @@ Debts now live only in the site's log, which a restore does not roll back. `afte
 
 ## The fix
 
-None yet. The finder proposed this. If the log is not `whole` after a restore, owe again all partitions that the restored ledger's summary has for the site (`Legacy.Owed`), as the code does after a lost log.
+Each commit leaves a receipt in the site's log. After a restore the site keeps the loads that continue the restored table, and owes the files of all others ([the design](../logs-and-restores.md)). So the load that paid the debt is either kept or owed.
+
+It costs one more record in each commit's write. After a restore, jobs wait until the site's later files have been loaded again, or forgone.
 
 ## The test
 
-`check/bugs/M5404_restore_forgets_a_failed_load_with_its_repeat.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5404_restore_forgets_a_failed_load_with_its_repeat.py`.

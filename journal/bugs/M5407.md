@@ -1,7 +1,7 @@
 # M5407: After a restore, a job that was waiting for a running load finishes without that load.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,10 @@ An open load is now only in the site's log, so the backup has no sign of it. Aft
 
 ## The fix
 
-None yet. The finder proposed this. When a site finds that it has lost confirmed loads to a restore (`whole` is false), it owes their partitions, or all partitions if it has trimmed them, as after a lost log. Step 4 of the manual already has the `braid forgo` for that. This rule would also end M5402, M5404 and M5409.
+Each commit leaves a receipt in the site's log. After a restore the site keeps the loads that continue the restored table, and owes the files of all others ([the design](../logs-and-restores.md)).
+
+It costs one more record in each commit's write. After a restore, jobs wait until the site's later files have been loaded again, or forgone.
 
 ## The test
 
-`check/bugs/M5407_restored_job_no_longer_waits_for_the_load_that_was_running.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5407_restored_job_no_longer_waits_for_the_load_that_was_running.py`.

@@ -1,7 +1,7 @@
 # M5409: A site that is dark during a restore says that it has the files, and forgets them when it returns.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,10 @@ A dark site notes that it has passed over files (`Relied`, in ledger/tabledb/aft
 
 ## The fix
 
-None yet. The finder proposed this. After a restore, owe the partitions of `Relied`, or follow the rule in M5407.
+Each commit leaves a receipt in the site's log. After a restore the site keeps the loads that continue the restored table, and owes the files of all others ([the design](../logs-and-restores.md)). A dark site does so when it hears of the restore, whatever it has answered meanwhile.
+
+It costs one more record in each commit's write. After a restore, jobs wait until the site's later files have been loaded again, or forgone.
 
 ## The test
 
-`check/bugs/M5409_dark_site_passes_over_files_that_a_restore_has_forgotten.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5409_dark_site_passes_over_files_that_a_restore_has_forgotten.py`.

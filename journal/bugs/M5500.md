@@ -1,7 +1,7 @@
 # M5500: A site that lost nothing holds jobs with "may have lost its newest loads", because another site dropped a load of its own during an outage.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,8 +23,10 @@ journal/site-ingest.md describes this wait for a dropped file that the dark site
 
 ## The fix
 
-None yet. The finder proposed this. Note the loads whose files were passed over, and owe only if one of those was dropped. Give this wait its own sentence.
+A dark site now records which files it has passed over. After a drop that went on without it, it owes only those that the table no longer has, and loading them again pays that.
+
+It costs a dark site one write to its log for each load that passes over published files. Beyond 4,096 such files of one loader, the site owes their partitions as before.
 
 ## The test
 
-`check/bugs/M5500_repeat_at_a_dark_site_and_a_drop_elsewhere_hold_all_jobs.py`.
+`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5500_repeat_at_a_dark_site_and_a_drop_elsewhere_hold_all_jobs.py`.

@@ -31,13 +31,18 @@ import (
 	"braid/internal/ledger/tabledb"
 )
 
-// Open gives a node its handle on the member, in a cluster of so many sites. Each site's log is on the same member, under a prefix.
-func Open(member *clientv3.Client, self *pki.Identity, files tabledb.Files, sites int) *ledger.Ledger {
+// OpenApart is Open for a site whose log is on a member of its own.
+func OpenApart(member, log *clientv3.Client, self *pki.Identity, files tabledb.Files, sites int) *ledger.Ledger {
 	l := ledger.New(one{member}, self, files, func() int { return sites })
-	log, prefix := clientv3.NewCtxClient(member.Ctx()), "~log/"+string(self.Node().Site())+"/"
-	log.KV, log.Watcher, log.Maintenance = namespace.NewKV(member.KV, prefix), namespace.NewWatcher(unshared{member.Watcher}, prefix), member.Maintenance
 	l.Log = sitelog.New(kv.Store{Voters: one{log}, Node: self.Node}, &l.TableDB)
 	return l
+}
+
+// Open gives a node its handle on the member, in a cluster of so many sites. Each site's log is on the same member, under a prefix.
+func Open(member *clientv3.Client, self *pki.Identity, files tabledb.Files, sites int) *ledger.Ledger {
+	log, prefix := clientv3.NewCtxClient(member.Ctx()), "~log/"+string(self.Node().Site())+"/"
+	log.KV, log.Watcher, log.Maintenance = namespace.NewKV(member.KV, prefix), namespace.NewWatcher(unshared{member.Watcher}, prefix), member.Maintenance
+	return OpenApart(member, log, self, files, sites)
 }
 
 // unshared gives each watch its own events. A member in this process hands all the same ones, and a namespace shortens their keys in place.
@@ -70,6 +75,13 @@ func Client(t testing.TB) *clientv3.Client {
 // Backup saves a member's records. Each call of restore starts a new member from them, as package voter would.
 func Backup(t testing.TB, member *clientv3.Client) (restore func() *clientv3.Client) {
 	t.Helper()
+	putBack := Snapshot(t, member)
+	return func() *clientv3.Client { return putBack(ledger.RevisionJump) }
+}
+
+// Snapshot is Backup with a choice of how far the new member's revision is raised.
+func Snapshot(t testing.TB, member *clientv3.Client) (putBack func(raise uint64) *clientv3.Client) {
+	t.Helper()
 	stream, err := member.Snapshot(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -80,11 +92,11 @@ func Backup(t testing.TB, member *clientv3.Client) (restore func() *clientv3.Cli
 	if err := errors.Join(err, os.WriteFile(saved, data, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	return func() *clientv3.Client {
+	return func(raise uint64) *clientv3.Client {
 		dir, cfg := filepath.Join(t.TempDir(), "restored"), embed.NewConfig()
 		if err := snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
 			SnapshotPath: saved, OutputDataDir: dir, Name: cfg.Name, PeerURLs: []string{embed.DefaultInitialAdvertisePeerURLs},
-			InitialCluster: cfg.InitialCluster, RevisionBump: ledger.RevisionJump, MarkCompacted: true,
+			InitialCluster: cfg.InitialCluster, RevisionBump: raise, MarkCompacted: raise > 0,
 		}); err != nil {
 			t.Fatal(err)
 		}

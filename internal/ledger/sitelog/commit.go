@@ -70,6 +70,9 @@ func (p *Publisher) claim(ctx context.Context, table string, s tabledb.Staged) (
 			case waited || !slices.ContainsFunc(tail.Open, func(open tabledb.Load) bool { return open.ID == s.Load.ID }):
 				return gate, tabledb.ErrGateMoved
 			}
+			if err := tail.CheckNotRewound(s.Load); err != nil {
+				return gate, err
+			}
 			t.GuardAll() // so its position is after every load's, and the load is still open
 			sent = tail.Position + 1
 			gate.Load, gate.Claim, gate.Claimant = s.Load.ID, sent, claimant

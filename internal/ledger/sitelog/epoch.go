@@ -20,19 +20,20 @@ const (
 	// preparedKey has the last Epoch for which all tables have been prepared. A slash and a table's id follow it in that table's key.
 	preparedKey = "prepared"
 
-	lostLog      = "the site has lost its record of its newest loads with its disks; load its recent files again"
-	lostByLedger = "the ledger was restored without what some of the site's loads relied on; load those files again"
+	// receiptsKey says that the log accounts for the loads that it confirmed before disk format 16, which have no receipts.
+	receiptsKey = "has-receipts"
+
+	lostLog = "the site has lost its record of its newest loads with its disks; load its recent files again"
 )
 
 // An Epoch is a stretch of a log's history in which neither it nor the ledger has lost a write.
 type Epoch struct {
-	// Number is that of the log's positions. The first is 0.
+	// Number is that of the log's positions. The first is 0, and each later one began from a copy that may lack confirmed writes.
 	Number uint64 `cbor:"1,keyasint,omitempty"`
-	// MayLack says that the log began this number from a copy which may lack confirmed writes. It is not set
-	// if a restore of the ledger came first, since the operator then knows that recent loads are gone.
-	MayLack bool `cbor:"2,keyasint,omitempty"`
 	// LedgerEra rises with each restore of the ledger.
 	LedgerEra uint64 `cbor:"3,keyasint,omitempty"`
+
+	_ struct{} `retired:"2"`
 }
 
 // A passage says what has happened since something was last prepared.
@@ -57,10 +58,16 @@ type Preparation struct {
 	KeptNotices func(context.Context) ([]tabledb.Notice, error)
 }
 
-// Run needs the ledger, unless some node has done it already.
+// Run needs only the ledger's nearest member, unless it is the first in its epoch.
 func (p Preparation) Run(ctx context.Context) error {
 	ctx, store := core.ApartFromCall(ctx), p.Log.Log.Store
 	whole, err := kv.View(ctx, store, func(t *kv.Txn) (passage, error) { return p.Epoch.since(t, preparedKey) })
+	if err == nil && !whole.renewed {
+		err = p.Log.proveAll(ctx)
+	}
+	if err == nil {
+		err = p.noteLoadsWithoutReceipts(ctx)
+	}
 	if err != nil || whole == (passage{}) {
 		return err
 	}
@@ -80,9 +87,39 @@ func (p Preparation) Run(ctx context.Context) error {
 		}
 	}
 	return store.Update(ctx, func(t *kv.Txn) error {
-		_, err := p.Epoch.since(t, preparedKey)
+		whole, err := p.Epoch.since(t, preparedKey)
+		if whole.renewed { // the debts answer for what the earlier timelines lack
+			timelines{}.begin(t)
+		}
 		return err
 	})
+}
+
+// noteLoadsWithoutReceipts upgrades a log of disk format 15 or earlier. To repeat it does no harm.
+func (p Preparation) noteLoadsWithoutReceipts(ctx context.Context) error {
+	store := p.Log.Log.Store
+	isDone := func(t *kv.Txn) (bool, error) { return t.Get(receiptsKey, new(bool)) }
+	if done, err := kv.View(ctx, store, isDone); done || err != nil {
+		return err
+	}
+	changed, _, err := p.Log.Changes(ctx)
+	for table := range changed {
+		err = errors.Join(err, p.Log.Change(ctx, table, func(t *tabledb.LogTxn) error {
+			if done, err := isDone(t.Txn.Txn); done || err != nil {
+				return err
+			}
+			tail := t.Records()
+			last := tail.Gate.Trimmed
+			if n := len(tail.Loads); n > 0 {
+				last = tail.Loads[n-1].Positions.Last
+			}
+			return t.NoteMissingReceipts(last, tail.Gate.Claim)
+		}))
+	}
+	if err == nil {
+		_, err = store.Create(ctx, func(t *kv.Txn) { t.Put(receiptsKey, true) })
+	}
+	return err
 }
 
 // tables lists those that the log has, and those for which the ledger relies on it.
@@ -111,35 +148,35 @@ func (p Preparation) prepareTable(ctx context.Context, l tabledb.Legacy) error {
 			return errWhole
 		}
 		own, errOwn := p.Epoch.since(t.Txn.Txn, preparedKey+"/"+l.Table.Id)
-		tail, errTail := t.Tail()
-		if err := errors.Join(errOwn, errTail); err != nil || own == (passage{}) {
-			return err
+		if errOwn != nil || own == (passage{}) {
+			return errOwn
 		}
-		name, head := cmp.Or(tail.Name, l.Table.Name), tail.LogHead
+		tail := t.Records()
+		head := tail.LogHead
 		renewed, restored := whole.renewed && own.renewed, whole.restored && own.restored
-		var owed []string
-		if renewed { // its copy may have some of the published loads, and a job must not take those for all
-			for _, load := range tail.Loads[:len(tail.Loads)-len(tail.After(g.Published))] {
-				t.Trim(load)
+		if renewed {
+			var err error
+			if head, err = afterLoss(t, tail, g); err != nil {
+				return err
 			}
-			head.Gate.Trimmed = g.Published
-		}
-		if restored {
-			head, owed = p.afterRestore(t, head, tail.After(g.Published), l.Table)
 		}
 		head.Gate.Floor = 0 // a second restore uses revisions again
 		head.Gate = following(head.Gate, g)
+		name := cmp.Or(tail.Name, l.Table.Name)
 		t.GuardAll()
 		t.PutHead(name, head)
+		if restored {
+			if err := t.FollowRestore(); err != nil {
+				return err
+			}
+		}
 		switch {
 		case !l.IsEmpty():
 			return t.Adopt(l)
-		case renewed && p.Epoch.MayLack && g.State != tabledb.GrantEnded:
+		case renewed && g.State != tabledb.GrantEnded:
 			return t.OweUnknown(name, []string{""}, lostLog)
-		case renewed && len(l.Owed()) > 0 && (p.Epoch.MayLack || len(tail.Owed.Partitions) == 0):
+		case renewed && len(l.Owed()) > 0:
 			return t.OweUnknown(name, l.Owed(), lostLog)
-		case len(owed) > 0:
-			return t.OweUnknown(name, owed, lostByLedger)
 		}
 		return nil
 	})
@@ -149,33 +186,26 @@ func (p Preparation) prepareTable(ctx context.Context, l tabledb.Legacy) error {
 	return p.Log.ForgetLegacy(ctx, l)
 }
 
-// afterRestore keeps the unpublished loads that were judged against a version which the restored ledger has. Any other may repeat a file
-// that has come back, or have columns that have gone. Such a load is forgotten like all else since the backup, and is owed if its
-// loader had reason to count on it: the restore was from a member's own copy, or came before the load.
-func (p Preparation) afterRestore(t *tabledb.LogTxn, head tabledb.LogHead, unpublished []tabledb.Load, h tabledb.History) (_ tabledb.LogHead, owed []string) {
-	g := h.Grants.Of(p.Log.Site())
-	whole := head.Gate.Trimmed <= g.Published && head.Gate.Claim <= g.Claim
-	for _, load := range unpublished {
-		if g.State != tabledb.GrantEnded && hasHadVersion(h, load.Judged) {
-			continue
-		}
-		slog.Warn("site log: forgetting a load, since the ledger has been restored", "table", h.Name, "load", load.ID)
+// afterLoss is for a new epoch. Its copy may have some of the published loads, and a job must not take those for all.
+// If the copy was rolled back, its other loads go too, since they were not compared with what the ledger has.
+func afterLoss(t *tabledb.LogTxn, tail tabledb.Tail, g tabledb.Grant) (tabledb.LogHead, error) {
+	lines, err := readTimelines(t.Txn.Txn)
+	if err != nil {
+		return tail.LogHead, err
+	}
+	head := tail.LogHead
+	for _, load := range tail.Loads[:len(tail.Loads)-len(tail.After(g.Published))] {
 		t.Trim(load)
-		if whole = false; p.Log.Ledger.Voters.FromOwnCopy() || uint64(load.Committed.Unix()/60) > p.Epoch.LedgerEra {
-			owed = append(owed, tabledb.PartitionNames(load.Partitions)...)
-		}
 	}
-	if !whole { // a seal must not vouch for forgotten loads
-		head.Events = nil
+	if !lines.continues(tail, g) {
+		head.Events, head.Rewound = nil, tail.Position
+		t.ForgetAfter(g.Published)
 	}
-	head.Gate.Trimmed = min(head.Gate.Trimmed, g.Published)
-	return head, tabledb.Brief(owed)
-}
-
-// hasHadVersion reports whether a restored table surely had a version. Those that have been written since the restore are far above all from before.
-func hasHadVersion(h tabledb.History, version int64) bool {
-	covers := func(known int64) bool { return version <= known && known < version+core.RevisionJump/2 }
-	return covers(h.Version) || slices.ContainsFunc(h.Grants, func(g tabledb.Grant) bool { return covers(g.Written) })
+	head.Gate.Trimmed = g.Published
+	if g.State == tabledb.GrantEnded {
+		return head, t.NoteMissingReceipts(g.Published, g.Claim)
+	}
+	return head, t.NoteMissingReceipts(tail.Position, g.Claim)
 }
 
 // AnnounceAllKept records the notices that nodes of an earlier release have kept. A command's latest stage comes first, so that one which has ended never shows as open.

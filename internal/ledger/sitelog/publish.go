@@ -61,9 +61,11 @@ func (p *Publisher) Read(ctx context.Context, table string) (s Standing, err err
 	if s.Tail, err = p.log.Read(ctx, table); err != nil {
 		return s, err
 	}
-	s.Table, err = p.ledger.Table(ctx, table, s.Tail.Gate.Floor)
+	if s.Table, err = p.ledger.Table(ctx, table, s.Tail.Gate.Floor); err != nil {
+		return s, err
+	}
 	s.Grant = s.Table.Grants.Of(p.log.Site())
-	return s, err
+	return s, p.log.Prove(ctx, s.Tail, s.Grant)
 }
 
 // Unpublished gives the loads that the ledger lacks.
@@ -125,7 +127,11 @@ func (p *Publisher) publish(ctx context.Context, s Standing, loads []tabledb.Loa
 			return s.Grant, err
 		}
 	}
-	next := tabledb.Publication{Tail: s.Tail, Loads: loads, UpTo: s.Tail.Changed, LedgerEra: s.ledgerEra}
+	timeline, err := p.log.currentTimeline(ctx)
+	if err != nil {
+		return s.Grant, err
+	}
+	next := tabledb.Publication{Tail: s.Tail, Loads: loads, UpTo: s.Tail.Changed, LedgerEra: s.ledgerEra, Timeline: timeline}
 	if all := s.Unpublished(); len(loads) > 0 && len(all) > 1 {
 		batches, err := p.log.Batches().List(ctx, s.Tail.ID)
 		if err != nil {

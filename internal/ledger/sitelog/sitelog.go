@@ -25,12 +25,17 @@ type Log struct {
 	// Publishing is the Intake's Publisher.
 	Publishing *Publisher
 
-	wasDark atomic.Bool // see WatchReach
+	// Disown has the log's voters stop for good, if they are still in an epoch, so that the site begins the next.
+	Disown func(epoch uint64)
+
+	wasDark   atomic.Bool // see WatchReach
+	timelines atomic.Pointer[timelines]
 }
 
 // New makes a node's handle on the log in a store.
 func New(store kv.Store, ledger *tabledb.Ledger) *Log {
-	l := &Log{Intake: tabledb.NewIntake(store, ledger)}
+	l := &Log{Intake: tabledb.NewIntake(store, ledger), Disown: func(uint64) {}}
+	l.timelines.Store(new(timelines))
 	l.Publishing = newPublisher(l)
 	l.Publisher = l.Publishing
 	return l

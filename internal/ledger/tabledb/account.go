@@ -180,9 +180,14 @@ func (a *account) add(run piece.Owner, d Debt) error {
 		return kv.Unanswered{Err: err}
 	}
 	a.strikeRun(run)
-	isSettled := a.settling(now, a.h.Version+1)
-	if d = gained.pay(d).without(func(part OwedPart) bool { return isSettled(part) }); len(d.Parts) == 0 {
-		return nil
+	a.record(gained.pay(d))
+	return nil
+}
+
+// record is add for a debt whose files the table is known to lack.
+func (a *account) record(d Debt) {
+	if d = d.without(a.settling(a.h.Latest(), a.h.Version+1)); len(d.Parts) == 0 {
+		return
 	}
 	if _, known := a.debts[d.Loader]; !known && len(a.debts) >= mostLoaders {
 		d.Loader = ""
@@ -193,7 +198,6 @@ func (a *account) add(run piece.Owner, d Debt) error {
 	})
 	a.failed, a.changed[d.Loader] = true, true
 	a.debts[d.Loader] = Debt{Loader: d.Loader, Parts: a.debts[d.Loader].Parts}.plus(d)
-	return nil
 }
 
 // mayBePaidBy keeps those of some loads that came after a version, and may have a file at one of the debt's paths. A dark site's
@@ -224,7 +228,7 @@ func (a *account) save() bool {
 	if head := t.log.Log; a.failed {
 		head.HasFailed, head.Failed = true, piece.Position(t.Revision+1)
 		if t.GuardAll(); a.endsReliance {
-			head.Relied = Reliance{}
+			head = t.endReliance(head)
 		}
 		t.PutHead(cmp.Or(t.log.Name, a.h.Name), head)
 	} else if len(a.changed) > 0 {
@@ -234,13 +238,14 @@ func (a *account) save() bool {
 	return len(a.changed) > 0
 }
 
-// payByCommit takes the files of a load that is being committed out of its site's debts, and empties its own command's.
+// payByCommit takes the files of a load that is being committed out of its site's debts, and empties its own command's. It also writes the receipt.
 // A command's last load ends it, so that its notice of success need write nothing.
 func (t *LogTxn) payByCommit(open Load, sources []Source, isLast bool) error {
 	r, err := t.readRun(open.run())
 	if err != nil {
 		return err
 	}
+	t.putReceipt(open, sources)
 	r.Debt = Debt{Loader: open.LoaderName, Known: byOffer}
 	switch r.lose(open.ID); {
 	case isLast && len(r.loads) == 1 && r.loads[0].Announces:

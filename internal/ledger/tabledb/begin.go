@@ -25,7 +25,7 @@ func (in *Intake) BeginLoad(ctx context.Context, table string, loader piece.Node
 		}
 	}
 	v, err := e.judge(ctx, loader, offer)
-	if v.ID == "" && !errors.Is(err, core.ErrUnavailable) && e.isBehind(ctx) {
+	if (v.ID == "" || len(v.publishedAmong()) > 0) && !errors.Is(err, core.ErrUnavailable) && e.isBehind(ctx) {
 		v, err = e.judge(ctx, loader, offer)
 	}
 	if err == nil && v.compared != nil && (v.compared.dark || e.wasUnanswered) {
@@ -43,7 +43,7 @@ func (in *Intake) BeginLoad(ctx context.Context, table string, loader piece.Node
 }
 
 // isBehind reports whether the ledger's leader, if that is in reach, has another head of the table than the errand has read. Whatever
-// takes rows away or lifts a rule writes the head. A load is checked again when it commits, but a refusal or an empty answer is final.
+// takes rows away or lifts a rule writes the head. A load is checked again when it commits, but a refusal is final, and so is passing over a file.
 func (e *errand) isBehind(ctx context.Context) bool {
 	read := e.published
 	if read == nil {

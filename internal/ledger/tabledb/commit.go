@@ -142,7 +142,7 @@ func (e *errand) confirm(ctx context.Context, s Staged, rivals []piece.Owner) (l
 		}
 		open := load
 		h, err := t.siteView()
-		if err != nil {
+		if err = cmp.Or(err, t.log.Log.CheckNotRewound(open)); err != nil {
 			return err
 		}
 		if load, err = t.plain(h, s); err != nil {

@@ -6,6 +6,7 @@ package tabledb
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
@@ -32,6 +33,9 @@ const (
 	GrantEnded
 )
 
+// A TimelineID names a stretch of a site's log between two starts of its voters (see package sitelog).
+type TimelineID uint64
+
 // A Grant lets a site confirm loads that only add rows, in columns and types that the table has.
 type Grant struct {
 	Site  piece.Site `cbor:"1,keyasint"`
@@ -43,6 +47,8 @@ type Grant struct {
 	// Claim is the position of the site's last claim that has been decided, and Entered says that its load is in the ledger (see Publications.Enter).
 	Claim   piece.Position `cbor:"5,keyasint,omitempty"`
 	Entered bool           `cbor:"6,keyasint,omitempty"`
+	// Timeline is the one that the log was on when Published last moved. It is 0 if that was before disk format 16.
+	Timeline TimelineID `cbor:"7,keyasint,omitempty"`
 	// Opening says that the site has no grant, and has begun a load. Jobs then wait for it even while it is dark.
 	Opening bool `cbor:"20,keyasint,omitempty"`
 	// Written is the revision of the record, and so a version of the table.
@@ -118,6 +124,21 @@ func (all Grants) noteMissed(t *kv.Txn, h Head) {
 			g.put(t, h.Id)
 		}
 	}
+}
+
+// Grants gives the site's, by table id, as the ledger's nearest member has them.
+func (ps Publications) Grants(ctx context.Context) (map[string]Grant, error) {
+	return view(ctx, ps.Ledger.Local(), func(t *Txn) (map[string]Grant, error) {
+		records, err := t.List(GrantPrefix)
+		grants := map[string]Grant{}
+		for _, stored := range records {
+			table, isOwn := strings.CutSuffix(strings.TrimPrefix(string(stored.Key), GrantPrefix), "/"+string(ps.site()))
+			if g := (Grant{Written: stored.ModRevision}); isOwn && kv.Decode(stored.Value, &g) == nil { // its own table's readers report one that is damaged
+				grants[table] = g
+			}
+		}
+		return grants, err
+	})
 }
 
 func grantedTables(t *kv.Txn) (ids []string, _ error) {

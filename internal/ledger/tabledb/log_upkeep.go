@@ -20,9 +20,13 @@ const endedKept = 1 << 14
 // It also deletes the debts that have been settled, so that none comes back, a reliance that has proved sound, and the proofs of old commands.
 func (in *Intake) Tidy(ctx context.Context, tableID string, before time.Time) error {
 	e := &errand{Intake: in, id: tableID}
+	if err := e.change(ctx, (*LogTxn).sumUpOldReceipts); err != nil {
+		return err
+	}
 	var relied Reliance
+	var readAt int64
 	if err := e.read(ctx, func(t *LogTxn) error {
-		relied = t.log.Log.Relied
+		relied, readAt = t.log.Log.Relied, t.Revision
 		return nil
 	}); err != nil {
 		return err
@@ -37,8 +41,15 @@ func (in *Intake) Tidy(ctx context.Context, tableID string, before time.Time) er
 		a.save()
 		head := t.log.Log
 		isPaid, hasHeard := head.HasFailed && len(a.debts) == 0, relied.Version != 0 && !e.wasUnanswered && reflect.DeepEqual(relied, head.Relied)
+		if hasHeard {
+			again, err := t.hasReliedSince(readAt)
+			if err != nil {
+				return err
+			}
+			hasHeard = !again
+		}
 		if head.HasFailed = head.HasFailed && !isPaid; hasHeard {
-			head.Relied = Reliance{}
+			head = t.endReliance(head)
 		}
 		if isPaid || hasHeard {
 			t.GuardAll()

@@ -29,6 +29,8 @@ type Publication struct {
 	UpTo  piece.Position
 	// LedgerEra is from before the log was read. A restore since then may have voided some of the loads.
 	LedgerEra uint64
+	// Timeline is from after the log was read.
+	Timeline TimelineID
 }
 
 // Publications writes for this node's site.
@@ -63,7 +65,10 @@ func (ps Publications) Publish(ctx context.Context, p Publication) (g Grant, err
 			t.Guard(VersionPrefix+h.Id, h.Version)
 			t.extend(head)
 		}
-		if g.Published = max(g.Published, p.UpTo); answers {
+		if g.Published < p.UpTo {
+			g.Published, g.Timeline = p.UpTo, p.Timeline
+		}
+		if answers {
 			g.State = GrantPaused
 		}
 		g.Opening = g.State == GrantEnded && len(p.Tail.Open) > 0

@@ -29,6 +29,8 @@ type LogHead struct {
 	// Relied and Twinned are for the checks of afterwards.go. Twinned has the loads for which FindTwins has left a debt.
 	Relied  Reliance         `cbor:"20,keyasint,omitzero"`
 	Twinned []piece.Position `cbor:"22,keyasint,omitempty"`
+	// Rewound is where the log last followed a restored ledger, or found that it had itself been put back (restore.go).
+	Rewound piece.Position `cbor:"23,keyasint,omitempty"`
 
 	_ struct{} `retired:"21"`
 }
@@ -207,11 +209,16 @@ func (in *Intake) Change(ctx context.Context, tableID string, change func(*LogTx
 	return e.change(ctx, change)
 }
 
+// Records is Tail without the debts, and so needs no ledger.
+func (t *LogTxn) Records() Tail {
+	h := t.log
+	return Tail{ID: h.Id, Name: h.Name, Position: piece.Position(t.Revision), Changed: piece.Position(h.Version), LogHead: h.Log, Loads: slices.Clip(h.Committed), Open: h.open}
+}
+
 // Tail reads no more, unless the site has debts. The ledger's nearest member then says which of them have been settled.
 func (t *LogTxn) Tail() (Tail, error) {
-	h := t.log
-	tail := Tail{ID: h.Id, Name: h.Name, Position: piece.Position(t.Revision), Changed: piece.Position(h.Version), LogHead: h.Log, Loads: slices.Clip(h.Committed), Open: h.open}
-	if !h.Log.mayOwe() {
+	tail := t.Records()
+	if !tail.mayOwe() {
 		return tail, nil
 	}
 	a, err := t.readAccount()

@@ -58,9 +58,10 @@ type Origin struct {
 	Knew string `cbor:"Knew,omitempty" json:"Knew,omitempty"`
 	// OwnCopy says that a member's database was restored, and not a backup.
 	OwnCopy bool `cbor:"OwnCopy,omitempty" json:"OwnCopy,omitempty"`
-	// Epoch and MayLack are for a site's log, where After is the era before this one; see sitelog.Epoch.
-	Epoch   uint64 `cbor:"Epoch,omitempty" json:"Epoch,omitempty"`
-	MayLack bool   `cbor:"MayLack,omitempty" json:"MayLack,omitempty"`
+	// Epoch is for a site's log, where After is the era before this one; see sitelog.Epoch.
+	Epoch uint64 `cbor:"Epoch,omitempty" json:"Epoch,omitempty"`
+
+	_ struct{} `retired:"MayLack"`
 }
 
 // A MemberList lists the members, in order of seat, as of an index in the log.

@@ -203,7 +203,7 @@ func (s *site) wantWhole() {
 func (s *site) wantNewEpoch() {
 	s.t.Helper()
 	s.write()
-	if now := uint64(s.confirmed["newest"] >> epochBits); now == 0 || !s.epochs[sitelog.Epoch{Number: now, MayLack: true}] {
+	if now := uint64(s.confirmed["newest"] >> epochBits); now == 0 || !s.epochs[sitelog.Epoch{Number: now}] {
 		s.t.Fatalf("the log is in epoch %d, and has prepared %v", now, s.epochs)
 	}
 }

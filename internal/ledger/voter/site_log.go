@@ -63,6 +63,8 @@ type SiteLog struct {
 	preparing chan struct{}
 	// prepared is the last epoch that Prepare has succeeded in.
 	prepared atomic.Pointer[sitelog.Epoch]
+	// resumed says that the node has started with a seat, and has yet to begin a timeline. It is guarded by preparing.
+	resumed bool
 }
 
 // StartSiteLog takes up the node's seat, if it has one. It waits for neither the log nor the ledger.
@@ -81,7 +83,7 @@ func StartSiteLog(m *mesh.Mesh, c SiteLogConfig) (*SiteLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &SiteLog{voter: v, book: c.Ledger, prepare: c.Prepare, preparing: make(chan struct{}, 1)}
+	l := &SiteLog{voter: v, book: c.Ledger, prepare: c.Prepare, preparing: make(chan struct{}, 1), resumed: seat != 0}
 	if err := l.resume(seat); err != nil {
 		v.Close()
 		return nil, err
@@ -90,6 +92,7 @@ func StartSiteLog(m *mesh.Mesh, c SiteLogConfig) (*SiteLog, error) {
 	v.serve()
 	offer(m, siteGroup, copyMethod, l.describeCopy)
 	offer(m, siteGroup, succeedMethod, l.succeed)
+	offer(m, siteGroup, disownMethod, l.standDown)
 	return l, nil
 }
 
@@ -118,11 +121,17 @@ func (l *SiteLog) Pick(ctx context.Context) (*clientv3.Client, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if l.resumed {
+		if err := sitelog.BeginTimeline(ctx, l.unprepared()); err != nil {
+			return nil, fmt.Errorf("open the site's log: %w", err)
+		}
+		l.resumed = false
+	}
 	if _, err := l.book.Voters.Pick(ctx); err != nil { // a node that has just started learns of a restore that way
 		return nil, err
 	}
 	if memberList, _ := l.voter.known(); !l.isPrepared(memberList.Epoch) {
-		next := sitelog.Epoch{Number: memberList.Epoch, MayLack: memberList.MayLack, LedgerEra: l.ledgerEra()}
+		next := sitelog.Epoch{Number: memberList.Epoch, LedgerEra: l.ledgerEra()}
 		if err := l.prepare(ctx, l.unprepared(), next); err != nil {
 			return nil, fmt.Errorf("prepare the site's log: %w", err)
 		}
@@ -250,6 +259,6 @@ func (l *SiteLog) claim(ctx context.Context, memberList MemberList) error {
 func (l *SiteLog) nextOrigin(last Origin) Origin {
 	return Origin{
 		Era: max(uint64(time.Now().Unix()/60), last.Era+1), After: last.Era, RestoredAt: l.voter.mesh.Self(),
-		Epoch: last.Epoch, MayLack: last.MayLack,
+		Epoch: last.Epoch,
 	}
 }

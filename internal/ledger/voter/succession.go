@@ -170,7 +170,7 @@ func (l *SiteLog) buildNext(p prospect, record logRecord, old *tenure) error {
 		if err != nil {
 			return err
 		}
-		origin.Epoch, origin.MayLack = origin.Era, record.LedgerEra == l.ledgerEra() || record.MemberList.Era < p.Era
+		origin.Epoch = origin.Era
 		bump = origin.Epoch<<epochBits - uint64(revision)
 	} else {
 		v.config.Log.Info("this node goes on alone, with every write", "revision", replayed.Revision)

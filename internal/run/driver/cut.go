@@ -235,6 +235,8 @@ func (c *cutting) look(ctx context.Context) (err error) {
 		return c.lookAgain(ctx, hasShare)
 	} else if err := c.yieldToMerges(ctx); err != nil {
 		return err
+	} else if err := c.book.Log.ProveAt(ctx, c.tail, c.pin.Version); err != nil {
+		return err
 	} else if err := c.findTwins(ctx); err != nil {
 		return err
 	}
