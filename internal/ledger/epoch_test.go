@@ -91,7 +91,7 @@ func TestARestoreOwesOldLoadsByTheirPartitions(t *testing.T) {
 	restore := ledgertest.Backup(t, ok(f.Voters.Pick(f.ctx)))
 	f.load("t", "a", file{"summed up", "day=2024-01-02"})
 	f.load("t", "a", file{"recent", "day=2024-01-09"})
-	ok(0, f.Retain(f.ctx, "t", 3, false))
+	ok(0, f.Retain(f.ctx, "t", 3, true))
 	ok(f.Expire(f.ctx, time.Date(2024, 1, 10, 1, 0, 0, 0, time.UTC)))
 	f.trimLogs()
 	ok(0, f.tidyLogs("t", time.Time{}))
