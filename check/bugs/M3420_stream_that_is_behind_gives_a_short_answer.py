@@ -120,7 +120,7 @@ with plain(*(f"{site}/1" for site in SITES)) as c:
         check(c, f"{case}, by rows", name, have, coming, (NOON if coming else TODAY + HOUR) - 35 * MINUTE)
 
         for site in SITES:
-            through = f"{NOON if is_behind(site) else TODAY:%FT%H:%M}Z"
+            through = f"{(NOON if is_behind(site) else TODAY) + 15 * MINUTE:%FT%H:%M}Z"  # the lateness counts for a sink too
             tables[site].append(arrow([]), snapshot_properties={"kafka.connect.valid-through-ts": through})
         check(c, f"{case}, by snapshots", name, have, coming, NOON if coming else TODAY)
 

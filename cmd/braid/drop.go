@@ -93,20 +93,3 @@ func dropVerb() *cobra.Command {
 		return s.say(&req, "dropped %s", what)
 	})
 }
-
-// declarationLost gives the command that would declare a table again, if a drop takes its declaration.
-func (s *session) declarationLost(ctx context.Context, req *api.DropRequest) (string, error) {
-	if req.GetTable() == "" || req.Partition+req.Site+req.Load+req.Column != "" {
-		return "", nil
-	}
-	tables, err := s.Tables(ctx)
-	i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, req.GetTable()) })
-	if i < 0 || len(tables[i].DeclaredSites) == 0 {
-		return "", err
-	}
-	command := fmt.Sprintf("braid declare %s --sites %s", tables[i].Name, strings.Join(tables[i].DeclaredSites, ","))
-	if len(tables[i].SealBy) > 0 {
-		command += " --seal-by " + strings.Join(tables[i].SealBy, ",")
-	}
-	return command, nil
-}

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"slicing", "order", "replica", "splitlist", "permit", "access", "await", "waves", "intact", "gauge", "place", "sample", "forecast"},
 	{"pki", "api"},
 	{"piece", "partition", "period", "fair", "crash", "durable", "sqltext", "ddl", "textfile", "fileformat", "drift"},
-	{"ctxtime", "readsum", "codec", "running", "host", "look", "bundle", "lazy"},
+	{"ctxtime", "readsum", "codec", "running", "host", "look", "bundle", "lazy", "shell"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

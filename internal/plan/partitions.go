@@ -44,6 +44,9 @@ type PartitionQuestion struct {
 	Asked bool
 	// Beyond are those of the Partitions that lie far in the future. They serve Asked; see reach.Filter.Asking.
 	Beyond []string
+	// Ends is Asked for a search that asks again and again. Its answer has the same lists in the same order whatever the Partitions
+	// are, so some may be empty. A filter that samples cannot decide gives two: what it is seen to pass, and what it may pass.
+	Ends bool
 }
 
 // A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
@@ -87,23 +90,41 @@ func (q PartitionQuestion) answer(d *duck, plan *Plan) PartitionAnswer {
 		filter := reach.OfScan(d.ask, n)
 		return slices.Concat(filter.Passing(d.ask, n.Table.Columns, q.Partitions), q.named(d, filter, n.Table.Columns), rel.Each(standIns, partitionOf))
 	})
-	if !q.Asked && len(q.Naming) == 0 || len(scans) == 0 {
+	if !q.Asked && !q.Ends && len(q.Naming) == 0 || len(scans) == 0 {
 		return read
 	}
 	tables := rel.Each(plan.scans, func(n *rel.Node) *rel.Table { return n.Table })
-	filters := reach.Trace(d.ask, plan.tree, tables, q.Table)
-	if !q.Asked {
-		return append(read, rel.Each(filters, func(filter reach.Filter) []string { return q.named(d, filter, scans[0].Table.Columns) })...)
+	filters, someUnfiltered := reach.Trace(d.ask, plan.tree, tables, q.Table)
+	columns := scans[0].Table.Columns
+	if !q.Asked && !q.Ends {
+		return append(read, rel.Each(filters, func(filter reach.Filter) []string { return q.named(d, filter, columns) })...)
 	}
 	var asked PartitionAnswer
+	replaced := map[int]bool{}
 	for _, filter := range filters {
-		passed := filter.Asking(d.ask, scans[0].Table.Columns, q.Partitions, q.Beyond)
+		var passed []string
+		if q.Ends {
+			var seen []string
+			seen, passed = filter.Probing(d.ask, columns, q.Partitions)
+			asked = append(asked, seen)
+		} else {
+			passed = filter.Asking(d.ask, columns, q.Partitions, q.Beyond)
+		}
+		asked = append(asked, passed)
 		// Of "month = 1 AND day IN (VALUES (4))" only the month reaches the scan, but the query asks for one day.
-		if asked = append(asked, passed); filter.TakesValuesFromElsewhere() && len(passed) > 0 {
-			read = rel.Keep(read, func(scan []string) bool { return !isSubsequence(passed, scan) })
+		for i := 0; i < len(read) && len(passed) > 0 && filter.TakesValuesFromElsewhere(); i++ {
+			replaced[i] = replaced[i] || isSubsequence(passed, read[i])
 		}
 	}
-	return append(asked, read...)
+	for i, scan := range read {
+		// Nothing tells which filter a scan belongs to. One that passes everything may be that of a reading which has none.
+		if !replaced[i] || someUnfiltered && len(scan) == len(q.Partitions) {
+			asked = append(asked, scan)
+		} else if q.Ends {
+			asked = append(asked, nil)
+		}
+	}
+	return asked
 }
 
 func isSubsequence(some, all []string) bool {
@@ -124,7 +145,7 @@ func PartitionAsSplit(partition string, columns []piece.Column) piece.Split {
 			value = plain
 		}
 		isInstant := slices.ContainsFunc(columns, func(c piece.Column) bool {
-			return syntax.Fold(c.Name) == syntax.Fold(column) && c.Type == "TIMESTAMP WITH TIME ZONE"
+			return syntax.Fold(c.Name) == syntax.Fold(column) && piece.IsInstantType(c.Type)
 		})
 		if p, dated := period.Parse("ts=" + value); dated && isInstant { // the loader has read it as UTC, whatever the job's zone
 			value = p.Start.Format("2006-01-02 15:04:05.999999-07")

@@ -1,7 +1,7 @@
 # M5103: Slices and copies make the night's job on an attached folder wait for a complete day, since their own listings count as deliveries.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,7 +21,11 @@ Each listing between jobs is recorded as a load of its own. `deliveriesOf` in `l
 
 ## The fix
 
-None yet. The finder proposed this. Count an attached partition's deliveries only by its files' times or commits, and never by how many listings found them.
+An attached partition's deliveries are counted only by its files' times and its commits. The number of listings that found them no longer counts.
+
+## What it cost, and what is left
+
+Three files that a stream writes within one hour count as one delivery, even if jobs ran between them. A plain file that grows still counts once for each listing that finds it larger.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5200: Outside UTC, the watermark of a `TIMESTAMPTZ_NS` column is applied in the job's zone, so an incremental model skips rows for good.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ Parquet with zoned times in nanoseconds loads as `TIMESTAMPTZ_NS`. Site b is thr
 
 ## The fix
 
-None yet. The finder proposed this. Have one function say whether a type is an instant, and use it wherever a time is written as text.
+`piece.IsInstantType` says which types are instants. The cutoff, the watermark and the planner's reading of partitions' names all use it.
+
+## What it cost, and what is left
+
+Nothing.
 
 ## The test
 
-`check/bugs/M5200_watermark_of_nanosecond_times_is_read_in_the_jobs_zone.py`.
+`check/bugs/M5200_watermark_of_nanosecond_times_is_read_in_the_jobs_zone.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

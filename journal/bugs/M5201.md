@@ -1,7 +1,7 @@
 # M5201: East of UTC, a job without a bound does not wait for the end of yesterday, and a staging table is cut short.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ The watermark's column is a plain `TIMESTAMP` by the local clock, and jobs run w
 
 ## The fix
 
-None yet. The finder proposed this. Find midnight in the terms of the watermark's column. For a column without a zone, wait for the later of the two readings, so that the filter never cuts a date that is over in the job's zone.
+Midnight is found in the terms of the watermark's column. A column without a zone may be in UTC or in the job's zone, so the later of the two midnights counts. It does not if the slower of those clocks has yet to show it and no row rules that clock out, since a sound night would then wait for hours. [Two clocks](../two-clocks.md) has the design.
+
+## What it cost, and what is left
+
+West of UTC, a job on local times no longer waits for the eight hours or so that it did. If no site has ever delivered a row within the zone's offset of its time, and the job runs within that offset after midnight, braid cannot tell the clocks apart, and takes the earlier midnight. The job's warning then names the cutoff.
 
 ## The test
 
-`check/bugs/M5201_staging_job_east_of_utc_cuts_yesterday_short.py`.
+`check/bugs/M5201_staging_job_east_of_utc_cuts_yesterday_short.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

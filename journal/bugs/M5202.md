@@ -1,7 +1,7 @@
 # M5202: On a table with a watermark, `now() - ts > INTERVAL 2 DAY` and other usual filters wait for the end of tomorrow, and so always fail.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,12 @@ These wait in the same way, with bounds in the past: `age(now(), ts) > ...`, `ep
 
 ## The fix
 
-None yet. The finder proposed this. Probe the near days too, to find where such a filter ends. If no end is found, treat the job as one without a bound, and never wait for a time that the query does not name.
+Differences from a constant, `date_add`, `date_sub`, `time_bucket` with three arguments, and years and sortable texts of any rising expression are now known to keep the order of times, so their bounds are exact. Any other condition that samples cannot decide gives the search two filters: what it is seen to pass, near days included, and what it may pass. So the job waits for the end that was seen, and is otherwise a job without a bound.
+
+## What it cost, and what is left
+
+A job with such a condition, such as `age(now(), ts) > ...`, waits for the last midnight and has the warning of a cutoff. A table without a watermark still awaits each date up to tomorrow for one.
 
 ## The test
 
-`check/bugs/M5202_bound_in_the_past_waits_for_the_day_after_tomorrow.py`.
+`check/bugs/M5202_bound_in_the_past_waits_for_the_day_after_tomorrow.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

@@ -1,7 +1,7 @@
 # M5204: A filter on both the partition's date and some hours waits for no site, if the folders go by a local date.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ A table has a watermark on `ts`, a `TIMESTAMPTZ`, and folders `day=...` by the d
 
 ## The fix
 
-None yet. The finder proposed this. Do not assume that a partition's date is the UTC date of its rows. Try each span of `ts` with the neighbouring dates too, or learn each site's offset from its loads' bounds. A filter that passes no candidate should never count as complete for that reason alone.
+A span of the column is tried with every date that the site's own rows allow, and no longer with its date in UTC. [Two clocks](../two-clocks.md) has the design.
+
+## What it cost, and what is left
+
+The planner tries up to twice as many names, in the same three rounds.
 
 ## The test
 
-`check/bugs/M5204_filter_on_a_local_date_and_its_hours_waits_for_nothing.py`.
+`check/bugs/M5204_filter_on_a_local_date_and_its_hours_waits_for_nothing.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

@@ -1,7 +1,7 @@
 # M5205: `day = yesterday` is released at midnight in UTC, though a western site's day has eight more hours.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ The same `namesOf` ends the date D at 00:00 UTC, and `Stream.Watermark` takes a 
 
 ## The fix
 
-None yet. The finder proposed this. A bound on the partitions' date ends as much later than midnight as the site's rows have ended after their partitions, whatever the watermark comes from.
+A bound on the partitions' date is turned into a time of the column by the site's own offset: zero if its rows allow that, else that of the job's zone if they allow that, and else the latest that they allow. A seal counts in the partitions' terms, as it is. [Two clocks](../two-clocks.md) has the design.
+
+## What it cost, and what is left
+
+A site whose rows run past their folders' dates, and which states `--through` midnight in UTC, now holds jobs on that date. It must state the true time, or seal. A western site that has never had a row past midnight in UTC cannot be told from one in UTC.
 
 ## The test
 
-`check/bugs/M5205_western_date_is_released_at_midnight_in_utc.py`.
+`check/bugs/M5205_western_date_is_released_at_midnight_in_utc.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

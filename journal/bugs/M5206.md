@@ -1,7 +1,7 @@
 # M5206: A bound that comes from a `WITH` of parameters hides the query's other reading of the table, which then waits for no site.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ The query counts the rows before 06:00 yesterday, beside `(SELECT count(*) FROM 
 
 ## The fix
 
-None yet. The finder proposed this. Decide whether a job is open by what each scan may read, and let a traced filter stand only for its own scan.
+`reach.Trace` reports whether the query reads the table anywhere without a condition. If so, a scan that passes everything is never taken for that of a traced filter.
+
+## What it cost, and what is left
+
+Nothing.
 
 ## The test
 
-`check/bugs/M5206_bound_from_a_with_entry_hides_an_unbounded_reading.py`.
+`check/bugs/M5206_bound_from_a_with_entry_hides_an_unbounded_reading.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

@@ -1,7 +1,7 @@
 # M5207: An incremental model over two tables with watermarks skips the slower table's rows for good.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ The model is `web UNION ALL app`, and both tables have a watermark on `ts`. Site
 
 ## The fix
 
-None yet. The finder proposed this. Cut all the tables that a job reads without a bound at the lowest of their watermarks.
+`await.Judge` takes all of a job's tables together, and cuts those that it reads without a bound at the lowest of their watermarks. The warning names the table and the site that set it.
+
+## What it cost, and what is left
+
+Such a job reads fewer of today's rows from its quicker tables. A table that has had no rows for 90 days holds back no other.
 
 ## The test
 
-`check/bugs/M5207_incremental_model_over_two_streams_skips_the_slower.py`.
+`check/bugs/M5207_incremental_model_over_two_streams_skips_the_slower.py`, and `TestInAnyZoneAWithheldRowHoldsItsJobAndNothingElseDoes`.

@@ -1,7 +1,7 @@
 # M6007: The command that `braid drop --table` prints leaves out the watermark, so jobs then finish on half a day.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ The table was declared with `--sites a,b --watermark ts --lateness 15m`, and has
 
 ## The fix
 
-None yet. The finder proposed this. Print the whole declaration.
+The drop prints every part of the declaration, quoted for a shell.
+
+## What it cost, and what is left
+
+Nothing.
 
 ## The test
 
-`check/bugs/M6007_the_remedy_after_a_drop_leaves_out_the_watermark.py`.
+`check/bugs/M6007_the_remedy_after_a_drop_leaves_out_the_watermark.py`, and `TestADropNamesTheWholeDeclaration`.

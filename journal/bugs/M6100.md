@@ -1,7 +1,7 @@
 # M6100: On a table that Kafka Connect writes, `--lateness` is ignored, so jobs finish without rows that are within it.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,7 +22,11 @@ The sink's `kafka.connect.valid-through-ts` is the earliest of its partitions' n
 
 ## The fix
 
-None yet. The finder proposed this. Only a person's statement or a seal is a proof. Treat a time that a writer has derived from its records as the newest row's, and subtract the lateness from it.
+A sink's time is an estimate, as the newest row's is, so the lateness is taken from it. Only `--through` and seals are proofs.
+
+## What it cost, and what is left
+
+Jobs on such a table start later by the lateness.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M6101: If two Kafka Connect sinks write one Iceberg table, jobs do not wait for the slower one.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,12 @@ Each sink states the time of its own topics only. The sink provides for several 
 
 ## The fix
 
-None yet. The finder proposed this. Keep one time for each `kafka.connect.offsets.*` key, and take the lowest. Name the slow sink in the job's status, and give the operator a way to forget one that has been retired.
+Each sink has its own time, by its `kafka.connect.offsets` key, and the lowest counts. The attachment keeps a sink whose snapshots have expired, since it may only be down. A waiting job names the slowest.
+
+## What it cost, and what is left
+
+`Snapshot.Sinks` is a new stored field. A retired sink holds jobs until its snapshots have expired and `braid attach` is repeated; `--through` releases them meanwhile.
 
 ## The test
 
-`check/bugs/M6101_second_kafka_sink_is_not_awaited.py`.
+`check/bugs/M6101_second_kafka_sink_is_not_awaited.py`, and `TestEachSinkSpeaksForItselfUntilItStopsGivingTimes`.

@@ -1,7 +1,7 @@
 # M6102: A watermark stays for good where the Kafka Connect sink last stated it.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,12 @@ The same happens with no change of writer. By its source, the sink states no tim
 
 ## The fix
 
-None yet. The finder proposed this. Let a stated time hold back the rows' watermark only while its sink still commits. If that sink commits without a time, say so in the status and in `braid doctor`.
+Repeating `braid attach` forgets each sink that the table's snapshots no longer show. A sink that makes three commits in a row without a time has an idle partition, and no longer holds the site back until it gives one again. The rows then count, less the lateness.
+
+## What it cost, and what is left
+
+A sink that is gone cannot be told from one that is down, so a change of writer still takes that one command. If a sink's worker is lost for three commits, its topics are bound only by the declared lateness.
 
 ## The test
 
-`check/bugs/M6102_watermark_stays_where_a_kafka_sink_last_stated_it.py`.
+`check/bugs/M6102_watermark_stays_where_a_kafka_sink_last_stated_it.py`, and `TestEachSinkSpeaksForItselfUntilItStopsGivingTimes`.

@@ -1,7 +1,7 @@
 # M6300: Once a site states `--through`, jobs wait for an old day from which it had dropped a stray load.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -17,11 +17,15 @@ So a true statement, which is meant to release jobs, stops a night that would ha
 
 ## The cause
 
-Not traced. internal/decide/await/doc.go has one rule by which dropped rows are owed again, and another by which they only warn. The statement seems to switch from the second to the first.
+`droppedBehindWatermarks` in internal/run/driver/late_watermarks.go held a job for every drop once the site had stated any time.
 
 ## The fix
 
-None yet. The finder proposed this. One rule for dropped rows, with or without a watermark. A statement that comes after the drop covers it.
+On a table without a declared watermark, a drop holds jobs only for a date of which the site has no rows left, whether or not it has stated a time. That is the gap that the statement would otherwise hide.
+
+## What it cost, and what is left
+
+Nothing. With a declared watermark any drop still holds its date until a load or a seal, and always did.
 
 ## The test
 

@@ -1,9 +1,13 @@
 package await
 
-// This file finds how far a job's filters reach in time, and what the job must then do about a table's watermarks.
-// The planner can only say which spans of time a filter passes. So the search tries days, then the hours of the last day that passed, and then minutes.
+// This file finds how far a job's filters reach in time. The planner can only say which spans of time a filter passes. So the search
+// tries days, then the hours of the last day that passed, and then minutes.
+//
+// A filter may bound the column, the partitions' date, or both together. So each is searched along several axes: the partitions' dates
+// alone, and the column's times together with the dates that a site's rows of that time can have. Any of them gives a true bound.
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -15,172 +19,219 @@ import (
 type BoundSearch struct {
 	marks Watermarks
 	now   time.Time
-	// The next candidates are the spans of one step between from and until.
-	from, until time.Time
-	step        time.Duration
-	// bound is the end of all that the bounded filters may pass, and open says that some filter has no bound.
-	bound        time.Time
-	open, done   bool
-	anyIsBounded bool
+	// The first round tries the days from first until horizon. Each later one divides a span of the round before into steps.
+	first, horizon time.Time
+	step           time.Duration
+	axes           []axis
+	// ends has one for each filter and each axis. It is nil until the first answer.
+	ends []map[axis]*end
+}
+
+// An axis is the dates of the partitions, or else the times of the column at the sites that have some offsets.
+type axis struct {
+	isDate  bool
+	offsets Offsets
+}
+
+// An end says how far one filter reaches along one axis.
+type end struct {
+	// layouts are those in which the filter has a bound. A filter on one layout's column says nothing of another's.
+	layouts []period.Period
+	// The filter passes nothing from bound on. If from is not zero, the search goes on between the two.
+	from, bound time.Time
 }
 
 // NewBoundSearch is for a job whose clock says now, in its own zone. Nothing before the lowest watermark is tried, since every site has that.
 // A bound after the end of tomorrow counts as none, since no job would wait so long.
 func NewBoundSearch(marks Watermarks, now time.Time) *BoundSearch {
-	s := &BoundSearch{marks: marks, now: now, from: now.UTC().Truncate(day), until: now.UTC().Truncate(day).Add(day + soon), step: day}
-	// Each day may take 24 names. A watermark from before so many counts as behind, whatever the bound.
-	oldest := now.Add(-longestFilled * time.Duration(max(1, 24/len(s.namesOf(s.from, day)))))
-	for _, mark := range marks.Sites {
-		if !mark.Time.IsZero() && mark.Time.Before(s.from) {
-			s.from = later(mark.Time, oldest).UTC().Truncate(day)
+	today := now.UTC().Truncate(day)
+	s := &BoundSearch{marks: marks, now: now, first: today, horizon: today.Add(day + soon), step: day}
+	if len(marks.Layouts) > 0 {
+		s.axes = []axis{{isDate: true}}
+	} else {
+		s.marks.Layouts = []period.Period{{}}
+	}
+	s.marks.Sites = slices.Clone(marks.Sites)
+	for i, mark := range marks.Sites {
+		if own := (axis{offsets: mark.Offsets}); !slices.Contains(s.axes, own) {
+			s.axes = append(s.axes, own)
+		}
+		if _, known := mark.Offsets.ofZone(now.Location(), mark.Sealed); known && !mark.Sealed.IsZero() {
+			s.marks.Sites[i].Time = later(mark.Time, mark.Offsets.firstRowOf(mark.Sealed, now.Location()))
 		}
 	}
-	s.bound = s.from
+	// A watermark from before so many names counts as behind, whatever the bound.
+	names := len(s.namesIn(today, today.Add(day), s.axes, s.marks.Layouts))
+	oldest := now.Add(-longestFilled * time.Duration(max(1, 24/max(1, names))))
+	for _, mark := range s.marks.Sites {
+		if low, _ := mark.Offsets.sorted(); !mark.Time.IsZero() {
+			s.first = earlier(s.first, later(mark.Time.Add(min(0, low)), oldest).UTC().Truncate(day))
+		}
+	}
 	return s
 }
 
-// Done reports whether the Verdict is known.
-func (s *BoundSearch) Done() bool { return s.done }
+// Done reports whether the search has ended.
+func (s *BoundSearch) Done() bool {
+	return s.ends != nil && !slices.ContainsFunc(s.ends, func(ends map[axis]*end) bool {
+		return slices.ContainsFunc(s.axes, func(a axis) bool { return !ends[a].from.IsZero() })
+	})
+}
 
-// Candidates are names of partitions. Beyond are those of them that only a filter without a bound passes.
-func (s *BoundSearch) Candidates() (all, beyond []string) {
-	for at := s.now.UTC().Truncate(day).Add(day + soon); at.Sub(s.now) <= distant; at = at.Add(day) {
-		beyond = append(beyond, s.namesOf(at, day)...)
+// Candidates are names of partitions.
+func (s *BoundSearch) Candidates() (names []string) {
+	if s.ends == nil {
+		names = slices.Concat(s.namesIn(s.first, s.horizon, s.axes, s.marks.Layouts), s.namesBeyond(s.axes, s.marks.Layouts))
 	}
-	for i := range 31 { // every month, day of the month and day of the week
-		farOff := time.Date(2199, 1, 1, 0, 0, 0, 0, time.UTC)
-		beyond = slices.Concat(beyond, s.namesOf(farOff.AddDate(0, 0, i), day), s.namesOf(farOff.AddDate(0, 1+i%11, 0), day))
+	for _, ends := range s.ends {
+		for _, a := range s.axes {
+			if e := ends[a]; !e.from.IsZero() {
+				names = append(names, s.namesIn(e.from, e.bound, []axis{a}, e.layouts)...)
+			}
+		}
 	}
-	beyond = slices.Compact(slices.Sorted(slices.Values(beyond)))
-	for at := s.from; at.Before(s.until); at = at.Add(s.step) {
-		all = append(all, s.namesOf(at, s.step)...)
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// namesBeyond are those that only a filter without a bound passes.
+func (s *BoundSearch) namesBeyond(axes []axis, layouts []period.Period) []string {
+	names := s.namesIn(s.horizon, s.now.Add(distant), axes, layouts)
+	farOff := time.Date(2199, 1, 1, 0, 0, 0, 0, time.UTC)
+	names = append(names, s.namesIn(farOff, farOff.AddDate(0, 1, 0), axes, layouts)...) // every day of the month and of the week
+	for month := 1; month < 12; month++ {
+		names = append(names, s.namesIn(farOff.AddDate(0, month, 0), farOff.AddDate(0, month, 1), axes, layouts)...)
 	}
-	return append(all, beyond...), beyond
+	return names
 }
 
 // spanFormats spell a span of a column's values as Iceberg's partitions do, which the planner can read.
 var spanFormats = map[time.Duration]string{day: "2006-01-02", time.Hour: "2006-01-02-15", time.Minute: "2006-01-02-15-04"}
 
-// namesOf names a span in each layout. A filter may bound the column or the partitions' date, which is taken for the column's.
-func (s *BoundSearch) namesOf(start time.Time, length time.Duration) (names []string) {
-	own := s.marks.Column + "_@=" + start.Format(spanFormats[length])
-	if len(s.marks.Layouts) == 0 {
-		return []string{own}
-	}
-	for _, like := range s.marks.Layouts {
-		for _, name := range spelledLike(like, start, length) {
-			if !like.Columns().Has(s.marks.Column) { // the first term about a column counts, and a partition's range of it may be wider
-				name = strings.TrimSuffix(own+"/"+name, "/")
+// namesIn names each step between two times.
+func (s *BoundSearch) namesIn(from, until time.Time, axes []axis, layouts []period.Period) []string {
+	names := map[string]bool{}
+	for at := from; at.Before(until); at = at.Add(s.step) {
+		own := s.marks.Column + "_@=" + at.Format(spanFormats[s.step])
+		for _, a := range axes {
+			for _, like := range layouts {
+				offsets := a.offsets
+				if like.Columns().Has(s.marks.Column) {
+					offsets = Offsets{}
+				}
+				low, high := offsets.sorted()
+				for _, name := range spelledLike(like, at.Add(low), at.Add(s.step+high), s.step) {
+					// The first term about a column counts, and a partition's range of it may be wider.
+					if !a.isDate && !like.Columns().Has(s.marks.Column) {
+						name = strings.TrimSuffix(own+"/"+name, "/")
+					}
+					names[name] = true
+				}
 			}
-			names = append(names, name)
 		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}
+
+// mostSpelled bounds the partitions that stand for one step: the hours of a day, and of all the zones around it.
+const mostSpelled = 64
+
+// spelledLike names partitions that cover a span. Columns that are finer than the step are left out, so that they may have any value.
+// One that holds the date too must be given each. If those are too many, the only name is empty, which rules out nothing.
+func spelledLike(like period.Period, from, until time.Time, step time.Duration) (names []string) {
+	if lengthOf(like) < step {
+		like, _ = period.Parse(withoutColumns(like.Name, like.ClockColumns()))
+	}
+	length := min(lengthOf(like), day)
+	if length == 0 || until.Sub(from) > mostSpelled*length {
+		return []string{""}
+	}
+	for at := from.Truncate(length); at.Before(until); at = at.Add(length) {
+		names = append(names, like.At(at).Name)
 	}
 	return names
 }
 
-// spelledLike names partitions that cover a span. An hour's own column is left out, so that it may have any value.
-// One that holds the date too must be given each, which is too many for minutes.
-func spelledLike(like period.Period, start time.Time, length time.Duration) (names []string) {
-	if lengthOf(like) >= length {
-		return []string{like.At(start).Name}
-	}
-	switch date, _ := period.Parse(withoutColumns(like.Name, like.ClockColumns())); {
-	case lengthOf(date) >= length:
-		return []string{date.At(start).Name}
-	case lengthOf(date) < time.Hour:
-		return []string{""}
-	default:
-		for at := start; at.Before(start.Add(length)); at = at.Add(time.Hour) {
-			names = append(names, date.At(at).Name)
-		}
-		return names
-	}
-}
-
-// Take is given the candidates that each of the job's filters passes. A filter on one layout's column says nothing of another's, so a
-// span counts only as far as the filter has a bound in its layout.
+// Take is given the candidates that each of the job's filters passes. The filters must come in the same order each time.
 func (s *BoundSearch) Take(asked [][]string) {
-	var last time.Time
-	for _, passed := range asked {
-		f, isBounded := filterOf(passed), false
-		for _, in := range s.byLayout() {
-			if _, beyond := in.Candidates(); slices.ContainsFunc(beyond, func(name string) bool { return f[name] }) {
-				continue
+	if s.ends == nil {
+		s.begin(asked)
+	}
+	for i, passed := range asked {
+		f := filterOf(passed)
+		for _, a := range s.axes {
+			if e := s.ends[i][a]; !e.from.IsZero() {
+				s.narrow(e, a, f)
 			}
-			isBounded, last = true, later(last, in.lastPassed(f))
 		}
-		s.open, s.anyIsBounded = s.open || !isBounded, s.anyIsBounded || isBounded
+		// A finer bound could change nothing once every site has passed this one.
+		if s.step == time.Minute || !s.isBehind(s.ends[i]) {
+			for _, a := range s.axes {
+				s.ends[i][a].from = time.Time{}
+			}
+		}
 	}
-	if !last.IsZero() {
-		s.from, s.until, s.bound = last, last.Add(s.step), last.Add(s.step)
-	}
-	s.done = last.IsZero() || s.step == time.Minute || len(s.behind(s.bound)) == 0
 	s.step = map[time.Duration]time.Duration{day: time.Hour, time.Hour: time.Minute}[s.step]
 }
 
-// byLayout gives a copy of the search for each layout.
-func (s *BoundSearch) byLayout() (each []BoundSearch) {
-	for i := range max(1, len(s.marks.Layouts)) {
-		one := *s
-		one.marks.Layouts = s.marks.Layouts[i:min(i+1, len(s.marks.Layouts))]
-		each = append(each, one)
-	}
-	return each
-}
-
-// lastPassed gives the start of the last span that a filter passes, or zero.
-func (s *BoundSearch) lastPassed(f filter) time.Time {
-	for at := s.until.Add(-s.step); !at.Before(s.from); at = at.Add(-s.step) {
-		if slices.ContainsFunc(s.namesOf(at, s.step), func(name string) bool { return f[name] }) {
-			return at
+// begin finds in which layouts each filter has a bound.
+func (s *BoundSearch) begin(asked [][]string) {
+	s.ends = []map[axis]*end{}
+	filters := make([]filter, len(asked))
+	for i, passed := range asked {
+		filters[i], s.ends = filterOf(passed), append(s.ends, map[axis]*end{})
+		for _, a := range s.axes {
+			s.ends[i][a] = &end{}
 		}
 	}
-	return time.Time{}
+	for _, a := range s.axes {
+		for _, like := range s.marks.Layouts {
+			beyond := s.namesBeyond([]axis{a}, []period.Period{like})
+			for i, f := range filters {
+				if e := s.ends[i][a]; !f.passesAnyOf(beyond) {
+					e.layouts, e.from, e.bound = append(e.layouts, like), s.first, s.horizon
+				}
+			}
+		}
+	}
 }
 
-// behind lists the sites whose watermarks are before a time, and those that have none.
-func (s *BoundSearch) behind(bound time.Time) []Mark {
-	return slices.DeleteFunc(slices.Clone(s.marks.Sites), func(m Mark) bool { return !m.Time.IsZero() && !m.Time.Before(bound) })
+// narrow moves an end to the last step that its filter passes.
+func (s *BoundSearch) narrow(e *end, a axis, f filter) {
+	for at := e.bound.Add(-s.step); !at.Before(e.from); at = at.Add(-s.step) {
+		if f.passesAnyOf(s.namesIn(at, at.Add(s.step), []axis{a}, e.layouts)) {
+			e.from, e.bound = at, at.Add(s.step)
+			return
+		}
+	}
+	// A wide span can pass though none of its parts does, since its times and its dates are tried in every combination.
+	e.from, e.bound = time.Time{}, e.from
 }
 
-// A Verdict says what a job must do about a table's watermarks.
-type Verdict struct {
-	// Behind are the sites that it must wait for: until they reach Bound or, if that is zero, until they have a watermark.
-	Behind []Mark
-	Bound  time.Time
-	// Lowest is set if the job asks for whatever has come, and no site is behind. Every site has delivered the rows before it, and no others may be read.
-	Lowest Mark
+func (f filter) passesAnyOf(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return f[name] })
 }
 
-// Verdict needs the search to be Done. A job that is to read all that has come counts each site as behind that another is ahead of.
-func (s *BoundSearch) Verdict(readsAll bool) (v Verdict) {
-	if s.anyIsBounded {
-		v.Bound = s.bound
+// needOf gives the time that a site's watermark must reach for one filter. It reports false if the filter has no bound there.
+func (s *BoundSearch) needOf(mark Mark, ends map[axis]*end) (need time.Time, isBounded bool) {
+	if e := ends[axis{offsets: mark.Offsets}]; len(e.layouts) > 0 {
+		need, isBounded = e.bound, true
 	}
-	if !s.open || len(s.marks.Sites) == 0 {
-		v.Behind = s.behind(v.Bound)
-		return v
+	if e := ends[axis{isDate: true}]; e != nil && len(e.layouts) > 0 {
+		byDate := mark.Offsets.lastRowOf(e.bound, s.now.Location())
+		if !mark.Sealed.Before(e.bound) {
+			byDate = earlier(byDate, mark.Time)
+		}
+		if !isBounded || byDate.Before(need) {
+			need = byDate
+		}
+		return need, true
 	}
-	byTime := func(a, b Mark) int { return a.Time.Compare(b.Time) }
-	highest := slices.MaxFunc(s.marks.Sites, byTime).Time
-	if v.Bound = later(v.Bound, s.lastMidnight(highest)); readsAll {
-		v.Bound = later(v.Bound, highest)
-	}
-	if v.Behind = s.behind(v.Bound); len(v.Behind) == 0 {
-		v.Lowest = slices.MinFunc(s.marks.Sites, byTime)
-	}
-	return v
+	return need, isBounded
 }
 
-// lastMidnight is how far every site must have come for a job without a bound. Its output may be a staging table, from which the next
-// job takes yesterday, so no day that is over may be cut short. A table that has long had no rows has ended, and its last day is taken for today.
-func (s *BoundSearch) lastMidnight(highest time.Time) time.Time {
-	at := s.now.Add(-s.marks.Lateness.Truncate(day))
-	if highest.IsZero() {
-		return highest
-	} else if at.Sub(highest) > longestGap {
-		at = highest
-	}
-	year, month, date := at.In(s.now.Location()).Date()
-	return time.Date(year, month, date, 0, 0, 0, 0, s.now.Location()).UTC()
+func (s *BoundSearch) isBehind(ends map[axis]*end) bool {
+	return slices.ContainsFunc(s.marks.Sites, func(mark Mark) bool {
+		need, isBounded := s.needOf(mark, ends)
+		return isBounded && mark.Time.Before(need)
+	})
 }

@@ -7,6 +7,10 @@ import (
 	"braid/internal/decide/await"
 )
 
+func verdictOf(search *await.BoundSearch) await.Verdict {
+	return await.Judge([]*await.BoundSearch{search}, false, true)[0]
+}
+
 func TestAJobWithoutABoundCutsNoDayThatIsOver(t *testing.T) {
 	const day = 24 * time.Hour
 	midnight := now.Truncate(day)
@@ -24,11 +28,10 @@ func TestAJobWithoutABoundCutsNoDayThatIsOver(t *testing.T) {
 		marks := await.Watermarks{Column: "ts", Lateness: c.lateness, Sites: []await.Mark{{Site: "a", Time: midnight.Add(c.highest)}, {Site: "b", Time: midnight.Add(-300 * day)}}}
 		search := await.NewBoundSearch(marks, now.In(time.FixedZone("", c.zoneHours*3600)))
 		for !search.Done() {
-			all, _ := search.Candidates()
-			search.Take([][]string{all})
+			search.Take([][]string{search.Candidates()})
 		}
-		if v := search.Verdict(false); !v.Bound.Equal(midnight.Add(c.wanted)) || len(v.Behind) == 0 {
-			t.Errorf("%s: it waits for %v to reach %v", name, v.Behind, v.Bound)
+		if v := verdictOf(search); len(v.Behind) == 0 || !v.Behind[0].Bound.Equal(midnight.Add(c.wanted)) {
+			t.Errorf("%s: it waits for %v", name, v.Behind)
 		}
 	}
 }
@@ -36,7 +39,7 @@ func TestAJobWithoutABoundCutsNoDayThatIsOver(t *testing.T) {
 func TestATableOfLongAgoServesABoundThatItHasPassed(t *testing.T) {
 	mark := time.Date(1998, 3, 4, 5, 25, 0, 0, time.UTC)
 	search := await.NewBoundSearch(await.Watermarks{Column: "ts", Sites: []await.Mark{{Site: "a", Time: mark}}}, now)
-	if search.Take([][]string{nil}); !search.Done() || len(search.Verdict(false).Behind) > 0 {
-		t.Errorf("a filter that passes nothing from that day on gets %+v", search.Verdict(false))
+	if search.Take([][]string{nil}); !search.Done() || len(verdictOf(search).Behind) > 0 {
+		t.Errorf("a filter that passes nothing from that day on gets %+v", verdictOf(search))
 	}
 }

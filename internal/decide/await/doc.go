@@ -17,19 +17,22 @@
 //   - Its rows, with `--lateness` → The latest time that two rows are known to reach, less the lateness. Braid knows each
 //     file's first and last time, so this can lag by one file
 //   - `braid load --through TIME` → That time, up to two days ahead. It never goes back, except by `braid declare --end`
-//   - An Iceberg snapshot's `kafka.connect.valid-through-ts` → That time. The site's rows then do not count
-//   - A seal → The end of that date, unless it begins after both the watermark and the site's newest partition. If rows begin
-//     before their partitions do, it is as much sooner
+//   - The `kafka.connect.valid-through-ts` of an Iceberg table's slowest sink → That time, less the lateness. The site's rows
+//     then do not count. A sink that gives no time in three commits in a row is left out until it does
+//   - A seal → The end of that date, unless it begins after both the watermark and the site's newest partition
 //
 // Rows do not count if they arrived before their own time (by over 14 hours, in a column without a zone), or while an earlier
-// load is still under way. They never close the site's newest partition. A time without a zone is read as UTC, and a
-// partition's date is taken for the column's.
+// load is still under way. They never close the site's newest partition. A time without a zone is read as UTC.
+//
+// A site may name its partitions by any clock. Its last three days' rows bound how far that is from the column's. A date ends at
+// midnight in UTC if those rows allow it, else at midnight in the job's zone if they allow that, and else as late as they allow.
 //
 // The filter's upper bound → The job:
 //
 //   - Is the end of tomorrow, or sooner → Waits until every site has reached it
-//   - Is later, depends on a table, or is missing → Waits until every site has passed the last midnight in the job's zone. It
-//     then reads the rows before the lowest watermark, and those whose time is NULL
+//   - Is later, depends on a table, is missing, or is a condition such as a pattern that samples cannot decide → Waits until every
+//     site has passed the last midnight in the job's zone. It then reads the rows before the lowest watermark of all the tables
+//     that it reads so, and those whose time is NULL
 //
 // That midnight is earlier by the lateness's whole days. If no site has come within 90 days of it, it is the one that begins
 // the table's last day. A program, or a job with `--allow-partial`, reads later rows too. A job also waits for a date whose
@@ -78,7 +81,7 @@
 // Iceberg snapshot's `kafka.connect.valid-through-ts`. A day that comes hour by hour closes with hour 23, unless the hours come
 // piece by piece too.
 //
-//   - A delivery is a load, a commit, an hour's writing of attached files, or a listing that finds more rows in them.
+//   - A delivery is a load, a commit, an hour's writing of attached files, or a listing that finds that one has grown.
 //     Replacements do not count, nor do stragglers that come with a later date or after it. Each label, such as `region=us`, is
 //     counted apart, but later rows of any label close the date.
 //   - An Iceberg site whose last two dates were first listed together counts as piece by piece, if another site has streamed

@@ -28,6 +28,8 @@ type Delivery struct {
 	Rows    int64
 	// Of counts the partition's deliveries so far, if a listing has found several.
 	Of int
+	// IsListed says that a listing found it. Only Of counts then, since braid lists whenever it has a use for that.
+	IsListed bool
 	// Corrects says that it took the place of other rows, and so is no further piece.
 	Corrects bool
 }
@@ -86,7 +88,7 @@ func sumUp(deliveries []Delivery, labels []string, periodOf func(Delivery) perio
 		a, loads, first := arrival{}, map[string][]int64{}, passed
 		for _, i := range byStart[start] {
 			d, own := deliveries[i], loads[labels[i]]
-			if !d.Corrects && d.Load < passed && len(own) < ManyDeliveries && !slices.Contains(own, d.Load) {
+			if !d.Corrects && !d.IsListed && d.Load < passed && len(own) < ManyDeliveries && !slices.Contains(own, d.Load) {
 				loads[labels[i]] = append(own, d.Load)
 			}
 			if !start.After(d.Arrived.Add(farthestZone)) {
@@ -190,6 +192,13 @@ func (h history) hasLayout(l layout) bool {
 
 func later(a, b time.Time) time.Time {
 	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
 		return b
 	}
 	return a

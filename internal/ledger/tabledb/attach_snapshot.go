@@ -5,6 +5,7 @@ package tabledb
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -25,8 +26,23 @@ type Snapshot struct {
 	FieldIDs map[string]int `cbor:"230,keyasint,omitempty"`
 	// Added is the highest lake.File.Added so far. A known name with a higher one is another file.
 	Added int64 `cbor:"274,keyasint,omitempty"`
-	// Through is lake.Snapshot.Through, or the last that was seen.
+	// Through is what a release of disk format 15 or earlier had in place of Sinks: one time, of no known sink.
 	Through time.Time `cbor:"300,keyasint,omitzero"`
+	// Sinks has the last time that each Kafka sink has reported, even if that snapshot has expired since.
+	Sinks map[string]time.Time `cbor:"301,keyasint,omitempty"`
+}
+
+// KnownSinks gives a copy of Sinks, in which an earlier release's time has the name "". The snapshot may be nil.
+func (s *Snapshot) KnownSinks() map[string]time.Time {
+	sinks := map[string]time.Time{}
+	if s == nil {
+		return sinks
+	}
+	maps.Copy(sinks, s.Sinks)
+	if !s.Through.IsZero() {
+		sinks[""] = s.Through
+	}
+	return sinks
 }
 
 // withSnapshot is the head once a site's table has the snapshot of its attachment.

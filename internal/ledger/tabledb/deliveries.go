@@ -30,6 +30,7 @@ func deliveriesOf(loads []Load) map[piece.Site][]await.Delivery {
 		}
 		for _, p := range Except(load.Partitions, func(p Partition) bool { return p.Rows == 0 }) {
 			d := await.Delivery{Partition: p.Name, Load: rank, Arrived: receivedAt(load), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
+			d.IsListed = load.IsAttached()
 			if load.Members == 0 {
 				all[load.Origin()] = append(all[load.Origin()], d)
 				continue

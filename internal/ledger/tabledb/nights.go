@@ -112,7 +112,7 @@ func HistoriesOf(table Table) []await.Site {
 	}
 	for i := range sites {
 		sites[i].Lacking = table.Retention.Lacking[sites[i].Name]
-		sites[i].Through, sites[i].WriterStates = StatedThrough(table, sites[i].Name), !writersThrough(table, sites[i].Name).IsZero()
+		sites[i].Through, sites[i].WriterStates = StatedThrough(table, sites[i].Name), !slowestSink(table, sites[i].Name).Reached.IsZero()
 	}
 	for name, partition := range table.Retention.Began {
 		if site := at(name); len(site.Loaded)+len(site.Empty) > 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"braid/internal/base/piece"
+	"braid/internal/decide/await"
 	"braid/internal/ledger/core"
 )
 
@@ -51,16 +52,22 @@ func withThrough(all map[piece.Site]time.Time, site piece.Site, through time.Tim
 	return all
 }
 
-// StatedThrough is the latest time before which a site, or the writer of its Iceberg table, has said that it has delivered everything.
+// StatedThrough is for a table without a declared watermark. It gives the latest time before which a site, or every sink of its
+// Iceberg table, has said that it has delivered everything.
 func StatedThrough(t Table, site piece.Site) time.Time {
-	return slices.MaxFunc([]time.Time{t.Through[site], writersThrough(t, site)}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{t.Through[site], slowestSink(t, site).Reached}, time.Time.Compare)
 }
 
-func writersThrough(t Table, site piece.Site) time.Time {
-	if at, _ := t.Attachment(site); at.Snapshot != nil {
-		return at.Snapshot.Through.UTC()
+// slowestSink is zero if no writer of the site's Iceberg table reports its progress.
+func slowestSink(t Table, site piece.Site) (slowest await.Sink) {
+	at, _ := t.Attachment(site)
+	sinks := at.Snapshot.KnownSinks()
+	for _, name := range slices.Sorted(maps.Keys(sinks)) {
+		if slowest.Reached.IsZero() || sinks[name].Before(slowest.Reached) {
+			slowest = await.Sink{Name: name, Reached: sinks[name].UTC()}
+		}
 	}
-	return time.Time{}
+	return slowest
 }
 
 // IsVouchedFor reports whether a watermark may say that a site's dates are whole, whatever partitions it has.

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -43,24 +42,19 @@ func WatermarksOf(t Table) (w await.Watermarks) {
 		return w
 	}
 	column, _ := watermarkColumn(t)
-	w.Column, w.Lateness = t.Watermark.Column, t.Watermark.Lateness
+	w.Column, w.ByRows, w.Lateness = t.Watermark.Column, t.Watermark.ByRows, t.Watermark.Lateness
+	w.Local, w.Dates = !piece.IsInstantType(column.Type), column.Type == "DATE"
 	byOrigin, dates := map[piece.Site][]*Load{}, watermarkDates(t)
-	loads := Unfolded(t.Loads)
-	for i := range loads {
-		byOrigin[loads[i].Origin()] = append(byOrigin[loads[i].Origin()], &loads[i])
+	for i := range t.Loads {
+		byOrigin[t.Loads[i].Origin()] = append(byOrigin[t.Loads[i].Origin()], &t.Loads[i])
 	}
 	for _, site := range feedersOf(t, byOrigin) {
 		newest := newestPartition(t, site, dates)
-		stream := await.Stream{
-			Stated: StatedThrough(t, site), Sealed: sealedPeriods(t, site), Newest: newest,
-			// A writer that states its progress knows of rows that are still on their way, which those that have come cannot show.
-			ByRows: t.Watermark.ByRows && writersThrough(t, site).IsZero(), Lateness: t.Watermark.Lateness,
-			Local: column.Type != "TIMESTAMP WITH TIME ZONE", Rows: sightingsOf(byOrigin[site], column.Name, dates, newest.Start), Open: openLoadsAt(t, site, dates),
-		}
-		if len(stream.Sealed) > 0 {
-			stream.Leads = leadsOf(byOrigin[site], column.Name, dates)
-		}
-		w.Add(site, stream)
+		w.Add(site, await.Stream{
+			Stated: t.Through[site], Sealed: sealedPeriods(t, site), Sink: slowestSink(t, site), Newest: newest,
+			Extents: extentsOf(byOrigin[site], column.Name, dates, newest),
+			Rows:    sightingsOf(byOrigin[site], column.Name, dates), Open: openLoadsAt(t, site, dates),
+		})
 	}
 	return w
 }
@@ -127,7 +121,7 @@ func newestPartition(t Table, site piece.Site, dates period.Columns) await.Dated
 				known[part.Name] = p
 			}
 			if part.Rows > 0 && p.End.Sub(p.Start) >= time.Minute {
-				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Version: halves * load.FirstVersion(), Arrived: receivedAt(&load)})
+				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Arrived: receivedAt(&load)})
 			}
 		}
 	}
@@ -138,28 +132,30 @@ func receivedAt(load *Load) time.Time { return cmp.Or(load.Committed, load.Began
 
 // sightingsOf reads up to three rows' times from each load's bounds. Those still count rows that have left the load, so
 // a time in them counts only while its partition is there.
-func sightingsOf(loads []*Load, column string, dates period.Columns, newest time.Time) (rows []await.Sighting) {
-	latest := ""
-	for i, load := range slices.Backward(loads) {
-		stats := statsOf(load, column)
-		if len(loads)-i > recentSightings && stats.Max <= latest {
+func sightingsOf(loads []*Load, column string, dates period.Columns) (rows []await.Sighting) {
+	latest, read := "", 0
+	for _, whole := range slices.Backward(loads) {
+		// A fold's bounds cover those of its members, so most folds need not be taken apart.
+		if read >= recentSightings && statsOf(whole, column).Max <= latest {
 			continue
 		}
-		second := stats.SecondLatest(load.Splits.Rows)
-		texts := []string{stats.Max, second, stats.Min}[:max(0, min(3, load.Splits.Rows-stats.Nulls))]
-		if stats.Inexact {
-			texts = texts[:min(2, len(texts))]
-		}
-		// A load that may have come before the newest partition's first is taken to have. That can only hold the watermark back.
-		came := halves * load.FirstVersion()
-		if load.Positions.Last != 0 && (load.Members > 1 && len(load.Partitions) > 1 || !hasPartitionAt(load, newest, dates)) {
-			came--
-		}
-		for _, text := range texts {
-			at, ok := timeOfBound(text)
-			if ok && (isWhole(load) || hasPartitionAt(load, at, dates)) {
-				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(load), Version: came})
-				if text == second && !at.After(receivedAt(load)) {
+		for _, load := range slices.Backward(Unfolded([]Load{*whole})) {
+			stats := statsOf(&load, column)
+			if read++; read > recentSightings && stats.Max <= latest {
+				continue
+			}
+			second := stats.SecondLatest(load.Splits.Rows)
+			texts := []string{stats.Max, second, stats.Min}[:max(0, min(3, load.Splits.Rows-stats.Nulls))]
+			if stats.Inexact {
+				texts = texts[:min(2, len(texts))]
+			}
+			for _, text := range texts {
+				at, ok := timeOfBound(text)
+				if !ok || !isWhole(&load) && !hasPartitionAt(&load, at, dates) {
+					continue
+				}
+				rows = append(rows, await.Sighting{Time: at, Arrived: receivedAt(&load), Version: load.FirstVersion()})
+				if text == second && !at.After(receivedAt(&load)) {
 					latest = max(latest, second)
 				}
 			}
@@ -168,23 +164,41 @@ func sightingsOf(loads []*Load, column string, dates period.Columns, newest time
 	return rows
 }
 
-// halves divides each version in two, since one write may publish both a partition's first load and loads that came before it.
-const halves = 2
-
-// leadsOf compares the first row of each recent load with its first partition, unless some have left it.
-func leadsOf(loads []*Load, column string, dates period.Columns) (leads []time.Duration) {
-	for _, load := range loads[max(0, len(loads)-recentSightings):] {
-		var starts []time.Time
+// extentsOf compares the rows of each recent load with its partitions, unless some have left it.
+func extentsOf(loads []*Load, column string, dates period.Columns, newest await.Dated) (extents []await.Extent) {
+	known := map[string]period.Period{}
+	for _, load := range loads {
+		var e await.Extent
 		for _, part := range load.Partitions {
-			if p, dated := dates.Parse(part.Name); dated {
-				starts = append(starts, p.Start)
+			p, seen := known[part.Name]
+			if !seen {
+				p, _ = dates.Parse(part.Name)
+				known[part.Name] = p
+			}
+			if part.Rows == 0 {
+				continue
+			} else if p.End.Sub(p.Start) < time.Minute { // such a name bounds no rows
+				e = await.Extent{}
+				break
+			}
+			if e.First.Name == "" || p.Start.Before(e.First.Start) {
+				e.First = p
+			}
+			if p.End.After(e.Last.End) {
+				e.Last = p
 			}
 		}
-		if first, ok := timeOfBound(statsOf(load, column).Min); ok && len(starts) > 0 && isWhole(load) {
-			leads = append(leads, slices.MinFunc(starts, time.Time.Compare).Sub(first))
+		if e.First.Name == "" || !newest.IsRecent(e.Last) {
+			continue
+		}
+		stats := statsOf(load, column)
+		from, hasFrom := timeOfBound(stats.Min)
+		to, hasTo := timeOfBound(stats.Max)
+		if e.From, e.To = from, to; hasFrom && hasTo && !stats.Inexact && isWhole(load) {
+			extents = append(extents, e)
 		}
 	}
-	return leads
+	return extents
 }
 
 func isWhole(load *Load) bool { return load.isWholeUnit || load.Sum().Rows >= load.Splits.Rows }
@@ -228,7 +242,7 @@ func openLoadsAt(t Table, site piece.Site, dates period.Columns) (open []await.O
 		if load.Site != site || load.Healed || !load.Announces && load.Pending == nil {
 			continue
 		}
-		o := await.OpenLoad{Version: halves * min(versionIn(load.ID), math.MaxInt64/halves)}
+		o := await.OpenLoad{Version: versionIn(load.ID)}
 		for _, part := range load.Partitions {
 			p, dated := dates.Parse(part.Name)
 			if !dated {
@@ -247,10 +261,9 @@ func openLoadsAt(t Table, site piece.Site, dates period.Columns) (open []await.O
 func CutoffAt(t Table, mark time.Time) piece.Cutoff {
 	column, _ := watermarkColumn(t)
 	before := mark.UTC().Format(time.DateTime)
-	switch column.Type {
-	case "DATE": // the watermark's own day is not whole
+	if column.Type == "DATE" { // the watermark's own day is not whole
 		mark, before = mark.Truncate(wholeDay), mark.UTC().Format(time.DateOnly)
-	case "TIMESTAMP WITH TIME ZONE":
+	} else if piece.IsInstantType(column.Type) {
 		before += "+00"
 	}
 	if len(t.Grants.Sites()) > 0 {

@@ -113,7 +113,7 @@ func factsOf(partition string, columns map[string]piece.Column) (facts []fact) {
 		const layout = "2006-01-02 15:04:05.999999-07"
 		switch {
 		case value == "NULL" || value == "__HIVE_DEFAULT_PARTITION__":
-		case known && c.Type == "TIMESTAMP WITH TIME ZONE": // the loader has read it as UTC, whatever the job's zone
+		case known && piece.IsInstantType(c.Type): // the loader has read it as UTC, whatever the job's zone
 			if p, dated := period.Parse("ts=" + strings.ReplaceAll(value, "/", "%2F")); dated {
 				facts = append(facts, fact{column: c, values: []string{p.Start.Format(layout)}})
 			}

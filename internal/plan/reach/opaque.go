@@ -33,6 +33,17 @@ func (f Filter) Asking(ask syntax.Ask, columns []piece.Column, partitions, beyon
 	return rel.Keep(passed, func(partition string) bool { return !isBeyond[partition] || isHeld[partition] })
 }
 
+// Probing is Passing, and also gives those of the partitions in which the filter is seen to hold. The two differ only if it has an
+// undecided condition.
+func (f Filter) Probing(ask syntax.Ask, columns []piece.Column, partitions []string) (seen, passed []string) {
+	passed, undecided := f.try(ask, columns, partitions, false)
+	if !undecided {
+		return passed, passed
+	}
+	seen, _ = f.try(ask, columns, passed, true)
+	return seen, passed
+}
+
 // mayHoldWithin is mayHold for a condition that the start, the middle and the end of a range do not decide.
 func (t trial) mayHoldWithin(cond syntax.Node, column string, usable func(test string) bool) string {
 	if bounds := asBounds(cond, column); bounds != nil {

@@ -22,9 +22,12 @@ var (
 	partsOfDate = syntax.Set("year quarter month week day dow isodow doy")
 	dateFormat  = lazy.Regexp(`^([^%]|%-?[YymdjaAbB])*$`)
 	// timeFormat gives text that sorts as the times do.
-	timeFormat = lazy.Regexp(`^%Y[^%]?%m[^%]?%d[^%]?%H([^%]?%M([^%]?%S)?)?$`)
+	timeFormat = lazy.Regexp(`^%Y([^%]?%m([^%]?%d([^%]?%H([^%]?%M([^%]?%S)?)?)?)?)?$`)
 	datePrefix = lazy.Regexp(`^[0-9-]{1,10}%$`)
 	sinceEpoch = syntax.Set("epoch epoch_ms epoch_us epoch_ns")
+	// sinceEver are the parts of a time that never begin again.
+	sinceEver   = syntax.Set("year epoch")
+	differences = syntax.Set("date_diff datediff date_sub datesub")
 )
 
 // operands lists those of a cast or a call.
@@ -118,17 +121,28 @@ func keepsOrder(e syntax.Node, column string) bool {
 		return keepsOrder(args[0], column)
 	case len(args) == 2 && (name == "date_trunc" || name == "datetrunc" || name == "time_bucket" || name == "timezone"):
 		return !reads(args[0], column) && keepsOrder(args[1], column)
+	case len(args) == 3 && name == "time_bucket": // with a zone, an origin or an offset
+		return !reads(args[0], column) && keepsOrder(args[1], column) && !reads(args[2], column)
+	case len(args) == 2 && (name == "date_part" || name == "datepart"):
+		return sinceEver[syntax.Fold(literal(args[0]))] && keepsOrder(args[1], column)
 	case len(args) == 1 && sinceEpoch[name], len(args) == 2 && name == "strftime" && timeFormat.MatchString(literal(args[1])):
-		return isColumn(args[0], column)
-	case len(args) == 3 && (name == "date_diff" || name == "datediff") && !reads(args[0], column):
-		return keepsOrder(args[1], column) && !reads(args[2], column) || keepsOrder(args[2], column) && !reads(args[1], column)
-	case len(args) == 2 && (name == "+" || name == "-" || name == "/" || name == "//"):
+		return keepsOrder(args[0], column)
+	case len(args) == 3 && differences[name] && !reads(args[0], column):
+		return eitherKeepsOrder(args[1], args[2], column)
+	case len(args) == 2 && (name == "+" || name == "-" || name == "date_add"):
+		return eitherKeepsOrder(args[0], args[1], column)
+	case len(args) == 2 && (name == "/" || name == "//"):
 		return keepsOrder(args[0], column) && !reads(args[1], column)
 	case len(args) > 1 && isText(args[0], column):
 		_, isPrefix := prefixTaken(name, args[1:])
 		return isPrefix
 	}
 	return isColumn(e, column)
+}
+
+// eitherKeepsOrder reports whether one of two operands keeps the order, and the other does not read the column.
+func eitherKeepsOrder(a, b syntax.Node, column string) bool {
+	return !reads(b, column) && keepsOrder(a, column) || !reads(a, column) && keepsOrder(b, column)
 }
 
 // asBounds writes =, IN or BETWEEN as bounds, of which each may hold at another end of a range. It gives nil for any other condition.

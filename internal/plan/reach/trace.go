@@ -19,13 +19,14 @@ const (
 )
 
 // Trace gives a filter for each place where a query reads a table under some condition. Tables has all that the query names.
-func Trace(ask syntax.Ask, query syntax.Node, tables []*rel.Table, table string) (filters []Filter) {
+// It also reports whether the query may read the table under none.
+func Trace(ask syntax.Ask, query syntax.Node, tables []*rel.Table, table string) (filters []Filter, someUnfiltered bool) {
 	t := &tracer{ask: ask, tables: tables, table: syntax.Fold(table)}
 	t.record(t.query(query, scope{}))
 	for _, conds := range t.found {
 		filters = append(filters, Filter{conds, t.constants})
 	}
-	return filters
+	return filters, t.unfiltered || t.steps > mostSteps
 }
 
 type tracer struct {
@@ -35,6 +36,8 @@ type tracer struct {
 	steps     int
 	constants []constant
 	found     [][]syntax.Node
+	// unfiltered says that some reading has met no condition.
+	unfiltered bool
 }
 
 // A relation is the columns of a query or of a part of a FROM.
@@ -98,6 +101,8 @@ func (t *tracer) record(r relation) {
 	for _, v := range r.views[1:] {
 		if len(v.conds) > 0 {
 			t.found = append(t.found, v.conds)
+		} else {
+			t.unfiltered = true
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -66,6 +67,8 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 	}
 	sound := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.isLost(l.holders) })
 	same := at.Snapshot != nil && at.Snapshot.ID == snapshot.ID && at.Append == before.Append && at.TrustNewest == before.TrustNewest && at.WriterZone == before.WriterZone
+	sinks := sinksAfter(at.Snapshot, snapshot, q.New != nil)
+	same = same && maps.EqualFunc(sinks, at.Snapshot.KnownSinks(), time.Time.Equal)
 	if same = same && !confirmsAhead(q, at, records); same && len(sound) == len(records) && q.New == nil {
 		return Answer{Since: at.Since, Listings: at.Listings}, nil
 	}
@@ -94,7 +97,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 			l.Splits = append(l.Splits, found.splits[f.source().ID])
 		}
 		l.Deliveries = found.deliveries.counts(time.Now())
-		if at, err = l.recordSnapshot(ctx, q.Table, l.Attachment, snapshot, found.added); err != nil {
+		if at, err = l.recordSnapshot(ctx, q.Table, l.Attachment, snapshot, sinks, found.added); err != nil {
 			return Answer{}, err
 		}
 		l.notes = load.Changes(table.Columns, l.Columns)
@@ -106,15 +109,25 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table tabledb.Tab
 	return answer, nil
 }
 
-func (l *lister) recordSnapshot(ctx context.Context, table string, at tabledb.Attachment, snapshot *lake.Snapshot, added int64) (_ tabledb.Attachment, err error) {
+// sinksAfter keeps a sink whose snapshots have all expired, since it may only be down. Attaching the table again says that it is retired.
+func sinksAfter(before *tabledb.Snapshot, now *lake.Snapshot, attachedAgain bool) map[string]time.Time {
+	sinks := map[string]time.Time{}
+	if before != nil && before.Table == now.Table && !attachedAgain {
+		sinks = before.KnownSinks()
+	}
+	if len(now.Sinks) > 0 { // a time without a name was one of theirs
+		delete(sinks, "")
+	}
+	maps.Copy(sinks, now.Sinks)
+	maps.DeleteFunc(sinks, func(_ string, reached time.Time) bool { return reached.IsZero() })
+	return sinks
+}
+
+func (l *lister) recordSnapshot(ctx context.Context, table string, at tabledb.Attachment, snapshot *lake.Snapshot, sinks map[string]time.Time, added int64) (_ tabledb.Attachment, err error) {
 	if l.Columns, err = l.Pool.ColumnsOf(ctx, snapshot.Schema); err != nil {
 		return at, err
 	}
-	through := snapshot.Through
-	if through.IsZero() && at.Snapshot != nil && at.Snapshot.Table == snapshot.Table { // the snapshots that said so have expired
-		through = at.Snapshot.Through
-	}
-	at.Snapshot = &tabledb.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added, Through: through}
+	at.Snapshot = &tabledb.Snapshot{ID: snapshot.ID, Table: snapshot.Table, Columns: l.Columns, FieldIDs: map[string]int{}, Added: added, Sinks: sinks}
 	for _, field := range snapshot.Schema.Fields {
 		at.Snapshot.FieldIDs[field.Name] = field.ID
 	}

@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/base/period"
 	"braid/internal/base/piece"
+	"braid/internal/base/shell"
 	"braid/internal/ledger/tabledb"
 	"braid/internal/plan"
 	"braid/internal/source/origin"
@@ -54,7 +55,8 @@ type delay struct {
 	forgotten bool
 	// doubles says that the table may have some of the site's rows twice.
 	doubles bool
-	// label is one that partly loaded partitions lack, if the job reads others that they have.
+	// label is one that partly loaded partitions lack, if the job reads others that they have. At a site that is behind, it
+	// names the slowest sink.
 	label string
 	// passedOver says that no site has the partitions, and the table has later ones.
 	passedOver bool
@@ -120,6 +122,8 @@ type MissingInput struct {
 	retirement map[tabledb.Shortfall]string
 	// cutoffs has the lowest watermark of each table that the job reads only up to that.
 	cutoffs map[string]time.Time
+	// marked are the tables whose watermarks have yet to be judged.
+	marked []markedTable
 }
 
 // Why says which sites are behind. It is empty if none is.
@@ -184,10 +188,7 @@ func shellWords(partitions []string) string {
 	var words []string
 	ranges := period.Ranges(partitions)
 	for _, p := range ranges[:min(len(ranges), remediedAtOnce)] {
-		if strings.Contains(p, " ") {
-			p = "'" + p + "'"
-		}
-		words = append(words, p)
+		words = append(words, shell.Word(p))
 	}
 	return strings.Join(words, " ")
 }

@@ -34,35 +34,56 @@ func (in Inspection) askAboutWatermarks(q *questionnaire, v *MissingInput, outli
 	}
 	marks.Sites = slices.DeleteFunc(slices.Clone(marks.Sites), func(m await.Mark) bool { return in.sites.standing(m.Site) == mesh.Removed })
 	search := await.NewBoundSearch(marks, in.localNow())
+	v.marked = append(v.marked, markedTable{table, search})
 	var ask func()
 	ask = func() {
-		candidates, beyond := search.Candidates()
-		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: candidates, Asked: true, Beyond: beyond}, func(asked plan.PartitionAnswer) {
-			if search.Take(asked); !search.Done() {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: search.Candidates(), Ends: true}, func(asked plan.PartitionAnswer) {
+			search.Take(asked)
+			if !search.Done() {
 				ask()
-				return
+			} else if !slices.ContainsFunc(v.marked, func(m markedTable) bool { return !m.search.Done() }) {
+				v.noteWatermarks(in.Spec.AllowPartial, !in.Spec.AllowPartial && !in.IsProgram)
 			}
-			v.noteWatermarks(table, search.Verdict(in.Spec.AllowPartial), !in.Spec.AllowPartial && !in.IsProgram)
 		})
 	}
 	ask()
 }
 
-func (v *MissingInput) noteWatermarks(table tabledb.Table, verdict await.Verdict, cutsOff bool) {
-	for _, mark := range verdict.Behind {
-		if d := (delay{table: table.Name, site: mark.Site, lack: behind, watermark: mark.Time, bound: verdict.Bound}); !slices.ContainsFunc(v.delays, d.sameSource) {
-			v.delays = append(v.delays, d)
+// A markedTable has watermarks.
+type markedTable struct {
+	table  tabledb.Table
+	search *await.BoundSearch
+}
+
+// noteWatermarks judges all of the job's tables that have watermarks, once each one's search is done.
+func (v *MissingInput) noteWatermarks(readsAll, cutsOff bool) {
+	var searches []*await.BoundSearch
+	for _, m := range v.marked {
+		searches = append(searches, m.search)
+	}
+	for i, verdict := range await.Judge(searches, readsAll, cutsOff) {
+		table := v.marked[i].table
+		for _, lag := range verdict.Behind {
+			d := delay{table: table.Name, site: lag.Site, lack: behind, watermark: lag.Time, bound: lag.Bound, label: lag.Sink}
+			if !slices.ContainsFunc(v.delays, d.sameSource) {
+				v.delays = append(v.delays, d)
+			}
 		}
+		cutoff := verdict.Cutoff
+		if cutoff.Time.IsZero() {
+			continue
+		}
+		whose, what := string(cutoff.Site), "the job read later rows too, of which more may come"
+		if cutoff.Table != i {
+			whose += " in table " + v.marked[cutoff.Table].table.Name
+		}
+		if cutsOff {
+			what, v.cutoffs[table.Name] = "the job read no later rows", cutoff.Time
+		}
+		v.Warnings = append(v.Warnings, fmt.Sprintf("%s%s %s UTC, the watermark of site %s; %s",
+			noteOn(table.Name), table.Watermark.Column, cutoff.Time.Format(markFormat), whose, what))
 	}
-	lowest := verdict.Lowest
-	if lowest.Time.IsZero() {
-		return
-	}
-	what := "the job read later rows too, of which more may come"
-	if cutsOff {
-		what, v.cutoffs[table.Name] = "the job read no later rows", lowest.Time
-	}
-	v.Warnings = append(v.Warnings, fmt.Sprintf("%s%s %s UTC, the watermark of site %s; %s", noteOn(table.Name), table.Watermark.Column, lowest.Time.Format(markFormat), lowest.Site, what))
+	v.marked = nil
 }
 
 func noteOn(table string) string { return "table " + table + " is complete before " }
@@ -90,7 +111,11 @@ func describeWatermark(d delay) string {
 	case d.watermark.IsZero():
 		return fmt.Sprintf("site %s has no watermark for table %s yet", d.site, d.table)
 	}
-	return fmt.Sprintf("site %s has delivered table %s only up to %s UTC, and the job needs it up to %s", d.site, d.table, d.watermark.Format(markFormat), d.bound.Format(markFormat))
+	text := fmt.Sprintf("site %s has delivered table %s only up to %s UTC, and the job needs it up to %s", d.site, d.table, d.watermark.Format(markFormat), d.bound.Format(markFormat))
+	if d.label != "" {
+		text += "; its slowest Kafka sink is " + d.label
+	}
+	return text
 }
 
 func remedyForWatermark(d delay) string {
@@ -101,6 +126,9 @@ func remedyForWatermark(d delay) string {
 		return fmt.Sprintf("the job starts once site %s has one; to state it, run `braid load %s --through TIME` there; ", d.site, d.table)
 	case d.bound.After(time.Now()):
 		return fmt.Sprintf("that time has not come; to read what has, leave out the upper bound; if site %s has nothing more before then, run `%s` there; ", d.site, throughCommand(d.table, d.bound))
+	case d.label != "":
+		return fmt.Sprintf("the job starts once that sink has caught up; if it has nothing more, run `%s` at site %s; "+
+			"if it is retired, also repeat `braid attach` there once its snapshots have expired; ", throughCommand(d.table, d.bound), d.site)
 	}
 	return fmt.Sprintf("the job starts once site %s has delivered the rest; if it has nothing more, run `%s` there; ", d.site, throughCommand(d.table, d.bound))
 }
@@ -115,7 +143,18 @@ func droppedBehindWatermarks(outline *tabledb.Outline, failedLoads []tabledb.Fai
 			continue
 		}
 		dates := slices.DeleteFunc(datesAmong(s.Partitions, read), func(name string) bool { _, dated := period.Parse(name); return !dated })
+		if !feeds { // a stated time stands in only for the gap that a date without rows would leave
+			dates = slices.DeleteFunc(dates, func(name string) bool { return hasRowsOf(table, s.Site, name) })
+		}
 		dropped[s.Site] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(dropped[s.Site], dates))))
 	}
 	return dropped
+}
+
+func hasRowsOf(table tabledb.Table, site piece.Site, date string) bool {
+	return slices.ContainsFunc(table.Loads, func(load tabledb.Load) bool {
+		return load.Origin() == site && slices.ContainsFunc(load.Partitions, func(p tabledb.Partition) bool {
+			return p.Rows > 0 && tabledb.Overlap(date, p.Name)
+		})
+	})
 }

@@ -170,23 +170,33 @@ func TestALoadDoesNotMoveTheWatermarkPastOneThatIsUnderWay(t *testing.T) {
 }
 
 func TestALocalDateBesideTimesInUTCIsGivenItsLateness(t *testing.T) {
-	s := &streams{table: tabledb.Table{Name: "t", Columns: []piece.Column{{Name: "ts", Type: "TIMESTAMP"}}}}
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	whyYesterdayWaits := func(table tabledb.Table) string {
+		spec := ledger.Spec{SQL: "FROM t WHERE day = '2027-01-03'", Now: streamsNow}
+		v, err := Inspection{Pool: pool, Mesh: allServing{}, Spec: spec, Now: streamsNow}.Judge(t.Context(), []tabledb.Table{table})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v.Why()
+	}
+	s := &streams{table: tabledb.Table{Name: "t", Columns: []piece.Column{{Name: "ts", Type: "TIMESTAMP"}, {Name: "day", Type: "DATE"}}}}
 	s.table.Watermark = tabledb.Watermark{Column: "ts", ByRows: true, Lateness: 15 * time.Minute}
 	midnight := streamsNow.Truncate(24 * time.Hour).Add(-24 * time.Hour)
 	for minute := -10; minute <= 20; minute += 5 {
 		local := midnight.Add(time.Duration(minute) * time.Minute)
 		s.load("a", slices.Repeat([]time.Time{local.Add(8 * time.Hour)}, 2))
 		s.table.Loads[len(s.table.Loads)-1].Partitions[0].Name = local.Format("day=2006-01-02")
-		if mark := tabledb.WatermarksOf(s.table).Sites[0].Time; mark.Before(midnight) != (minute < 15) {
-			t.Errorf("%d minutes after its own midnight, the site's watermark is %v", minute, mark)
+		if why := whyYesterdayWaits(s.table); (why != "") != (minute < 15) {
+			t.Errorf("%d minutes after its own midnight, a job on the day before waits for %q", minute, why)
 		}
 		together := s.table // as a site that was dark publishes them
 		together.Loads = slices.Clone(s.table.Loads)
 		for i := range together.Loads {
 			together.Loads[i].Since, together.Loads[i].Positions = 9, tabledb.Positions{First: piece.Position(i + 1), Last: piece.Position(i + 1)}
 		}
-		if mark := tabledb.WatermarksOf(together).Sites[0].Time; minute < 15 && !mark.Before(midnight) {
-			t.Errorf("%d minutes after its own midnight, loads of one write give the watermark %v", minute, mark)
+		if minute < 15 && whyYesterdayWaits(together) == "" {
+			t.Errorf("%d minutes after its own midnight, loads of one write release the day before", minute)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (r decoder) openIceberg(ctx context.Context, location string) (*Snapshot, e
 			return nil, unimplemented(location, "a snapshot without a manifest list", "commit to it once more")
 		default:
 			t.manifestList, snapshot.Name = m.Snapshots[i].ManifestList, fmt.Sprint("snapshot ", *m.SnapshotID)
-			t.summary, snapshot.Through = m.Snapshots[i].Summary, validThrough(m.Snapshots, *m.SnapshotID)
+			t.summary, snapshot.Sinks = m.Snapshots[i].Summary, sinksOf(m.Snapshots, *m.SnapshotID)
 		}
 	}
 	list, err := t.statList(ctx)

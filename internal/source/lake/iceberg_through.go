@@ -2,30 +2,57 @@ package lake
 
 import (
 	"strconv"
+	"strings"
 	"time"
 )
 
-// throughKeys are the keys of a snapshot's summary under which Iceberg's Kafka sink says that no earlier record is still to come. Its first releases used the second.
+// throughKeys are the keys of a snapshot's summary under which Iceberg's Kafka sink gives the earliest of its partitions' newest record
+// timestamps. Its first releases used the second.
 var throughKeys = []string{"kafka.connect.valid-through-ts", "kafka.connect.vtts"}
 
-// validThrough gives the time that a snapshot states or, since a compaction states none, that its nearest ancestor does.
-func validThrough(snapshots []icebergSnapshot, id int64) time.Time {
-	unseen := map[int64]icebergSnapshot{}
+const (
+	// offsetsKey begins a key in each of a sink's commits. The rest is its control topic and its consumer group.
+	offsetsKey = "kafka.connect.offsets."
+	// A sink gives no time in a commit for which one of its partitions had no record, or one of its workers was late. After so many
+	// commits in a row the partition is taken to be idle, since Kafka would have replaced the worker.
+	idleAfter = 3
+)
+
+// sinksOf gives Snapshot.Sinks. Each sink speaks only for its own topics, and a compaction or another writer for none.
+func sinksOf(snapshots []icebergSnapshot, id int64) map[string]time.Time {
+	unseen, sinks, silences := map[int64]icebergSnapshot{}, map[string]time.Time{}, map[string]int{}
 	for _, s := range snapshots {
 		unseen[s.ID] = s
 	}
 	for s, found := unseen[id]; found; s, found = unseen[*s.Parent] {
-		for _, key := range throughKeys {
-			text, _ := s.Summary[key].(string)
-			if at, ok := parseThrough(text); ok {
-				return at
+		name, at := reportOf(s.Summary)
+		if _, known := sinks[name]; !known && (name != "" || !at.IsZero()) {
+			silences[name]++
+			if !at.IsZero() || silences[name] == idleAfter {
+				sinks[name] = at
 			}
 		}
 		if delete(unseen, s.ID); s.Parent == nil {
 			break
 		}
 	}
-	return time.Time{}
+	return sinks
+}
+
+// reportOf gives the sink that made a commit and the time that it reports, as far as the summary has them.
+func reportOf(summary map[string]any) (sink string, at time.Time) {
+	for key := range summary {
+		if name, isOffsets := strings.CutPrefix(key, offsetsKey); isOffsets {
+			sink = max(sink, name)
+		}
+	}
+	for _, key := range throughKeys {
+		text, _ := summary[key].(string)
+		if at, ok := parseThrough(text); ok {
+			return sink, at
+		}
+	}
+	return sink, time.Time{}
 }
 
 // parseThrough reads milliseconds, or a time as Java prints it: without seconds if those are zero. One that lies

@@ -36,8 +36,8 @@ type Snapshot struct {
 	Schema *piece.Schema
 	// WritesIceberg says that a Delta table has UniForm, so that Iceberg's log in its folder is only a copy.
 	WritesIceberg bool
-	// Through is the time before which its writer says that it has every row, or zero.
-	Through time.Time
+	// Sinks has the time that each Kafka sink in its ancestry has last reported. It is zero for one that has stopped reporting.
+	Sinks map[string]time.Time
 	// Files calls back with each data file that has rows, until that gives an error. It may be called once.
 	Files func(ctx context.Context, each func(File) error) error
 	// IsKnown may be set before that, to say of which files no statistics are needed.
