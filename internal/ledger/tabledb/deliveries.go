@@ -28,8 +28,8 @@ func deliveriesOf(loads []Load) map[piece.Site][]await.Delivery {
 		if i == 0 || order(sorted[i-1], load) != 0 {
 			rank++
 		}
-		for _, p := range Except(load.Partitions, func(p Partition) bool { return p.Rows == 0 }) {
-			d := await.Delivery{Partition: p.Name, Load: rank, Arrived: receivedAt(load), Rows: p.Rows, Of: p.Deliveries, Corrects: load.Replacing}
+		for _, p := range Except(load.Partitions, func(p Partition) bool { return !p.HasTrueRows() }) {
+			d := await.Delivery{Partition: p.Name, Load: rank, Arrived: receivedAt(load), Rows: p.TrueRows(), Of: p.Deliveries, Corrects: load.Replacing}
 			d.IsListed = load.IsAttached()
 			if load.Members == 0 {
 				all[load.Origin()] = append(all[load.Origin()], d)
@@ -53,7 +53,7 @@ func NewAt(t Table, site piece.Site) func(Partition) bool {
 	for _, load := range Unfolded(typicalLoads(t)) {
 		for i := 0; i < len(load.Partitions) && load.Origin() == site; i++ {
 			p, n := load.Partitions[i], 0
-			if p.Rows > 0 && !load.Replacing {
+			if p.HasTrueRows() && !load.Replacing {
 				n = max(1, p.Deliveries)
 			}
 			pieces[p.Name] += n
@@ -62,7 +62,7 @@ func NewAt(t Table, site piece.Site) func(Partition) bool {
 	isOwed := overlapsAny(droppedAt(t, site))
 	return func(p Partition) bool {
 		n, known := pieces[p.Name]
-		return !known || p.Rows > 0 && (n < await.ManyDeliveries || isOwed(p.Name))
+		return !known || p.HasTrueRows() && (n < await.ManyDeliveries || isOwed(p.Name))
 	}
 }
 

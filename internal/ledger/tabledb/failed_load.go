@@ -299,7 +299,7 @@ func (t Table) settles(s FailedLoad) func(partition string) bool {
 	return func(partition string) bool {
 		refills := func(l Load) bool {
 			return (l.Origin() == s.Site || l.Origin() == s.Heir) && s.Since != 0 && s.Since <= l.FirstVersion() &&
-				slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Rows > 0 && types.Parse(partition).Contains(types.Parse(p.Name)) })
+				slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.HasTrueRows() && types.Parse(partition).Contains(types.Parse(p.Name)) })
 		}
 		return !reloads && expired(partition) || heedsSeals && (sealed(partition) || sealedByHeir(partition)) || s.Dropped && slices.ContainsFunc(t.Loads, refills)
 	}

@@ -93,6 +93,12 @@ func (f FoldedLoad) within(fold Load) Load {
 	for _, part := range f.Parts {
 		if at, found := findPartition(fold.Partitions, part.Name); found {
 			p := fold.Partitions[at]
+			// Only the whole fold counts its rejected lines, so they are put on its members only if it has nothing else.
+			if p.HasTrueRows() {
+				p.Rejected = 0
+			} else {
+				p.Rejected = part.Rows
+			}
 			p.Rows, p.Bytes, p.Deliveries = part.Rows, part.Bytes, part.Deliveries
 			load.Partitions = append(load.Partitions, p)
 		}

@@ -82,7 +82,7 @@ func HistoriesOf(table Table) []await.Site {
 		site := at(load.Origin())
 		site.ByRowTime = site.ByRowTime || load.IsAttached() && len(load.Partitions) > 0 && RangedColumn(table.Columns, load.Partitions[0].Name) != ""
 		for _, p := range load.Partitions {
-			if p.Rows > 0 {
+			if p.HasTrueRows() {
 				site.Loaded, site.Arrived = append(site.Loaded, p.Name), append(site.Arrived, arrivalOf(load))
 			} else { // an export that fails often leaves an empty file
 				site.Empty = append(site.Empty, p.Name)

@@ -15,3 +15,7 @@ func RejectedIn(loads []Load) map[string]int64 {
 
 // TrueRows leaves out the rejected lines, which Rows counts since the splits have them as rows.
 func (p Partition) TrueRows() int64 { return p.Rows - p.Rejected }
+
+// HasTrueRows is the test of whether a partition was delivered. An export that fails often leaves a header and an error's text, and
+// that says no more than an empty file does.
+func (p Partition) HasTrueRows() bool { return p.TrueRows() > 0 }

@@ -203,20 +203,20 @@ func (t Table) refuseEmpty(load Load, replace []string) error {
 	}
 	for _, p := range load.Partitions {
 		for _, name := range going.Covering(p.Name) {
-			if offered.Add(name); p.Rows > 0 {
+			if offered.Add(name); p.HasTrueRows() {
 				hasRows.Add(name)
 			}
 		}
 		for _, name := range replaced.Covering(p.Name) {
-			if p.Rows > 0 {
+			if p.HasTrueRows() {
 				filled.Add(name)
 			}
 		}
 	}
 	isEmptied := func(p Partition) bool {
-		return p.Rows > 0 && (!filled.Covers(p.Name) || offered.Has(p.Name) && !hasRows.Has(p.Name) && !load.Pending.DropUnmatched)
+		return p.HasTrueRows() && (!filled.Covers(p.Name) || offered.Has(p.Name) && !hasRows.Has(p.Name) && !load.Pending.DropUnmatched)
 	}
-	name, empty := load.Partitions[0].Name, load.Sum().Rows == 0
+	name, empty := load.Partitions[0].Name, !load.Sum().HasTrueRows()
 	for _, old := range olds {
 		if i := slices.IndexFunc(old.Partitions, isEmptied); i >= 0 {
 			name, empty = old.Partitions[i].Name, true
@@ -454,7 +454,7 @@ func (h History) addedBy(id piece.Owner, old []Load) Losses {
 		for _, p := range load.Partitions {
 			key := types.Key(p.Name)
 			going[key] += p.Files
-			if back, returns := returning[key]; !returns || back.Rows == 0 && p.Rows > 0 || owed[key] && back.Files < going[key] {
+			if back, returns := returning[key]; !returns || !back.HasTrueRows() && p.HasTrueRows() || owed[key] && back.Files < going[key] {
 				added.Add(load, p.Name)
 			}
 		}

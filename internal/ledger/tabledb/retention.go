@@ -132,7 +132,7 @@ func (r Retention) Given(loads []Load) Retention {
 		back, end := map[time.Time]bool{}, r.newest().End
 		for _, load := range loads {
 			for _, partition := range load.Partitions {
-				if p, dated := r.By.Parse(partition.Name); dated && partition.Rows > 0 && load.FirstVersion() > r.Advanced {
+				if p, dated := r.By.Parse(partition.Name); dated && partition.HasTrueRows() && load.FirstVersion() > r.Advanced {
 					for day := p.Start.Truncate(wholeDay); day.Before(p.End) && day.Before(end); day = day.Add(wholeDay) {
 						back[day] = true
 					}
@@ -207,12 +207,15 @@ func (l *Ledger) Retain(ctx context.Context, table string, days int, dropNow boo
 			now.Retention.By = h.Retention.By
 		}
 		due, sameColumns := now.expiring(now.horizon(days, today)), slices.Equal(old.By, h.Retention.By)
+		needsConsent := days > 0 && !dropNow && (old.Days == 0 || days < old.Days || !sameColumns)
 		switch {
 		case old.Days == days && sameColumns:
 			return nil
+		case needsConsent && len(due) == 0 && h.NeedPause() != nil: // the rows that would go may be in a site's unpublished loads
+			return h.NeedPause()
 		case days > 0 && len(now.Loads) > 0 && len(now.Periods()) == 0:
 			return fmt.Errorf("%w: table %s has no loaded partition with a date, such as day=2027-01-04, so nothing would ever expire", core.ErrInvalid, table)
-		case len(due) > 0 && !dropNow && (old.Days == 0 || days < old.Days || !sameColumns):
+		case len(due) > 0 && needsConsent:
 			return fmt.Errorf("%w: keeping %d days would at once drop %d rows of table %s, all from before %s by %s, for good; if that is meant, add --drop-now",
 				core.ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, today).Format(time.DateOnly), strings.Join(h.Retention.By, "/"))
 		}
@@ -274,7 +277,7 @@ func (t Table) horizon(days int, now time.Time) time.Time {
 	periods := t.Periods()
 	for _, load := range typicalLoads(t) {
 		for _, partition := range load.Partitions {
-			if p := periods[partition.Name]; partition.Rows > 0 && !load.IsAttached() && p.End.After(newest) && !p.Start.After(now) {
+			if p := periods[partition.Name]; partition.HasTrueRows() && !load.IsAttached() && p.End.After(newest) && !p.Start.After(now) {
 				newest = p.End
 			}
 		}

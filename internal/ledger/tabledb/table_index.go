@@ -116,7 +116,7 @@ func (l *Load) kind() [sha256.Size]byte {
 	}
 	for _, p := range l.Partitions {
 		write('p', p.Name)
-		text = strconv.AppendBool(text, p.Rows > 0)
+		text = strconv.AppendBool(strconv.AppendBool(text, p.Rows > 0), p.HasTrueRows())
 	}
 	return sha256.Sum256(text)
 }

@@ -120,8 +120,8 @@ func newestPartition(t Table, site piece.Site, dates period.Columns) await.Dated
 				p, _ = dates.Parse(part.Name)
 				known[part.Name] = p
 			}
-			if part.Rows > 0 && p.End.Sub(p.Start) >= time.Minute {
-				dated = append(dated, await.Dated{Period: p, Rows: part.Rows, Arrived: receivedAt(&load)})
+			if part.HasTrueRows() && p.End.Sub(p.Start) >= time.Minute {
+				dated = append(dated, await.Dated{Period: p, Rows: part.TrueRows(), Arrived: receivedAt(&load)})
 			}
 		}
 	}
@@ -175,7 +175,7 @@ func extentsOf(loads []*Load, column string, dates period.Columns, newest await.
 				p, _ = dates.Parse(part.Name)
 				known[part.Name] = p
 			}
-			if part.Rows == 0 {
+			if !part.HasTrueRows() {
 				continue
 			} else if p.End.Sub(p.Start) < time.Minute { // such a name bounds no rows
 				e = await.Extent{}

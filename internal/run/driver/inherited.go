@@ -152,7 +152,7 @@ func (r run) has(table, date string) (earliest period.Period, there bool) {
 		for _, load := range t.Loads {
 			there = there || t.SealedAt(load.Site)(date)
 			for _, partition := range load.Partitions {
-				if p, dated := period.Parse(partition.Name); dated && partition.Rows > 0 {
+				if p, dated := period.Parse(partition.Name); dated && partition.HasTrueRows() {
 					if there = there || wanted.Contains(p); earliest.Name == "" || p.Start.Before(earliest.Start) {
 						earliest = p
 					}

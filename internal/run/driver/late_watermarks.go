@@ -154,7 +154,7 @@ func droppedBehindWatermarks(outline *tabledb.Outline, failedLoads []tabledb.Fai
 func hasRowsOf(table tabledb.Table, site piece.Site, date string) bool {
 	return slices.ContainsFunc(table.Loads, func(load tabledb.Load) bool {
 		return load.Origin() == site && slices.ContainsFunc(load.Partitions, func(p tabledb.Partition) bool {
-			return p.Rows > 0 && tabledb.Overlap(date, p.Name)
+			return p.HasTrueRows() && tabledb.Overlap(date, p.Name)
 		})
 	})
 }

@@ -159,7 +159,7 @@ func datesWithRows(table tabledb.Table) (dates []period.Period) {
 	seen := map[string]bool{}
 	for _, load := range table.Loads {
 		for _, partition := range load.Partitions {
-			if date, dated := period.Parse(partition.Name); dated && partition.Rows > 0 && !seen[date.Name] {
+			if date, dated := period.Parse(partition.Name); dated && partition.HasTrueRows() && !seen[date.Name] {
 				dates, seen[date.Name] = append(dates, date), true
 			}
 		}
