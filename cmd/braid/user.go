@@ -183,7 +183,9 @@ func userGiveVerb() *cobra.Command {
 		Short: "Make jobs' names a user's",
 		Long: `Make jobs' names a user's. A name belongs to the first user who submits a job
 with it, even after its outputs are gone, so that nobody else can feed rows to
-its readers. This hands one over, or reserves one that has not been used yet.`,
+its readers. This hands one over, or reserves one that has not been used yet.
+Write 'fee()' for a macro or a function alone, and 'environment fraud' for a
+Python environment.`,
 		Example: "  braid user give ada route-rollup fraud-join",
 		Args:    cobra.MinimumNArgs(2),
 	}

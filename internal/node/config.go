@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -82,6 +83,9 @@ type Config struct {
 	// long outage from a clock that is years ahead, so turn it on only after checking the date. There is no gain to
 	// measure. See journal/bugs/M173.md.
 	TrustClock bool `json:"-"`
+
+	// file is where it was read from, if anywhere.
+	file string
 }
 
 // Bytes is a size, written as a number or like "8GiB". It can be a flag.
@@ -134,6 +138,7 @@ func ReadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
+	c.file = filepath.Join(dir, filepath.Base(path))
 	if !filepath.IsAbs(c.Identity) {
 		c.Identity = filepath.Join(dir, c.Identity)
 	}
@@ -141,6 +146,15 @@ func ReadConfig(path string) (Config, error) {
 		c.Data = filepath.Join(dir, c.Data)
 	}
 	return c, nil
+}
+
+// private lists the files and folders that no user's program may see: those with tables' rows, and those with keys.
+func (c Config) private() []string {
+	paths := slices.Concat([]string{c.Data, c.Identity, c.file}, c.Attach.Folders)
+	for _, store := range c.Attach.Stores {
+		paths = append(paths, store.TokenFile, store.KeyFile)
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 }
 
 // Write saves the configuration as YAML.

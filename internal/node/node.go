@@ -65,7 +65,7 @@ func run(ctx context.Context, c Config, machine survey.Machine) error {
 		return err
 	}
 	crashes := c.beginCrashLog()
-	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Nice: taskNice, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: []string{c.Data, c.Identity}})
+	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Nice: taskNice, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: c.private()})
 	defer pool.Close()
 	m, err := c.startMesh(slog.Default())
 	if err != nil {

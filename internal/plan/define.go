@@ -75,8 +75,13 @@ func (d *duck) checkSignature(macro ddl.Definition) error {
 		if p.Default == "" {
 			continue
 		}
-		if _, _, err := parse(d, "SELECT ("+p.Default+"\n)"); err != nil {
+		tree, _, err := parse(d, "SELECT ("+p.Default+"\n)")
+		if err != nil {
 			return err
+		}
+		// A signature is shown to all users, and no grant follows a table that it names.
+		if tree.Any(func(n syntax.Node) bool { return n.Text("class") == "SUBQUERY" }) {
+			return fmt.Errorf("the default of parameter %s has a subquery; give it a constant, and pass that value in the call", p.Name)
 		}
 	}
 	return nil

@@ -249,6 +249,9 @@ func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err 
 				"cast column %q to VARCHAR or JSON", what, name)}
 		}
 		column := piece.Column{Name: name, Type: storable(row[1])}
+		if piece.IsRejectColumn(piece.Column{Name: syntax.Fold(name)}) { // whoever read the output would take its rows for rejected lines
+			return nil, &Refusal{Reason: fmt.Sprintf("the name %s is reserved; give the column another with AS", name)}
+		}
 		if column.Type != row[1] {
 			column.Declared = row[1]
 		}

@@ -1,7 +1,7 @@
 # M5905: Any user can take the name `rejects.TABLE`, and so hide or forge a table's rejected lines for everybody.
 
 Kind: security
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,7 +20,11 @@ No ill will is needed, since `rejects` is a natural name for a schema of one's o
 
 ## The fix
 
-None yet. The finder proposed this. Reserve it. Where an older cluster has that schema, refuse a name that could mean both.
+The schema `rejects` is reserved. Where an earlier release let someone make it, a query is refused if its name could mean both that table and a loaded table's rejected lines.
+
+## What it cost, and what is left
+
+A program that creates a schema `rejects` must choose another name.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5911: An administrator cannot hand an environment to another user.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,7 +20,11 @@ So once Ada has left, only an administrator can ever update her model. It repeat
 
 ## The fix
 
-None yet. The finder proposed this. Give environments a spelling in `user give`, and print that.
+`braid user give` takes `'environment NAME'`, and the refusal quotes the name for a shell.
+
+## What it cost, and what is left
+
+Nothing.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5912: A SQL table with a column named `braid_rejected_line` loses its rows in every job.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,7 +19,11 @@ Wrong answer. Plain use, with a rare name. CHANGELOG.md reserves that name only 
 
 ## The fix
 
-None yet. The finder proposed this. Refuse the two names in every output, or mark the tables that have rejected lines by a flag.
+No query's output may have a column with either of the two names that braid keeps for rejected lines.
+
+## What it cost, and what is left
+
+A table that an earlier release made with such a column still hides those rows. `braid get` has them.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5913: A Python function's default value shows every user SQL on a closed table.
 
 Kind: security
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,7 +20,11 @@ A macro that reads the table is hidden from them, and a macro's default may have
 
 ## The fix
 
-None yet. The finder proposed this. Refuse a subquery there, as for a macro.
+No default may have a subquery. The check is in the one function that macros and Python functions share.
+
+## What it cost, and what is left
+
+A function that has such a default cannot be created again as it is. Those that exist are still listed.
 
 ## The test
 

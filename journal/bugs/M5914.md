@@ -1,7 +1,7 @@
 # M5914: A Python function reads a closed table's attached files, if their folder lies under `/usr`.
 
 Kind: security
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ The sandbox shows all of `/usr`, and internal/node/node.go hides only the data a
 
 ## The fix
 
-None yet. The finder proposed this. Hide every folder of `attach` too. Hide the node's configuration as well, since it has the stores' keys and may lie in `/usr/local/etc`.
+The sandbox hides every folder of `attach`, the node's configuration, and the stores' files of keys, beside the data and the certificates.
+
+## What it cost, and what is left
+
+Software that is installed inside such a folder is hidden too. The Python functions and programs of a node are not kept from another node's folders on the same machine.
 
 ## The test
 
-`check/bugs/M5914_python_function_reads_a_closed_tables_attached_files.py`.
+`check/bugs/M5914_python_function_reads_a_closed_tables_attached_files.py`, and `TestAHiddenFileOrFolderIsEmptyAndTheBoxKeepsItsOwn`.

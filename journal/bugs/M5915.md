@@ -1,7 +1,7 @@
 # M5915: Whoever has a macro or a function can read, open and drop an administrator's closed table of that name.
 
 Kind: security
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,7 +20,11 @@ By hand, a Python function had the same effect, with no warning from either stat
 
 ## The fix
 
-None yet. The finder proposed this. Give macros and functions claims of their own, as environments have.
+A macro or a function of the schema public claims `name()`, and no longer the table's name. A macro without such a claim goes by the owner of the plain name, so those from earlier releases keep their owners. `braid user give` with a plain name hands over both, as before.
+
+## What it cost, and what is left
+
+A claim that an earlier release made for a macro cannot be told from one for a table or a job, so it still covers the table. An administrator ends that with `braid user give`.
 
 ## The test
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -118,10 +119,8 @@ func (b *Box) buildRoot() error {
 	for name, target := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
 		err = errors.Join(err, os.Symlink("/proc/self/fd"+target, root+"/dev/"+name))
 	}
-	for _, dir := range b.Hidden {
-		if dir, problem := filepath.EvalSymlinks(dir); problem == nil && exists(root+dir) {
-			err = errors.Join(err, unix.Mount("tmpfs", root+dir, "tmpfs", unix.MS_RDONLY, ""))
-		}
+	for _, path := range b.Hidden {
+		err = errors.Join(err, hide(path, root))
 	}
 	for name, content := range b.Files {
 		path := filepath.Join(root+workDir, filepath.Clean("/"+name))
@@ -130,6 +129,24 @@ func (b *Box) buildRoot() error {
 	// Inside some containers this is not allowed, and few commands miss it.
 	_ = unix.Mount("proc", root+"/proc", "proc", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "subset=pid")
 	return err
+}
+
+// hide covers a file or a folder that lies among the installed software. The rest of the machine is not in the box to begin with.
+func hide(path, root string) error {
+	path, err := filepath.EvalSymlinks(path)
+	isWithin := func(dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
+	if err != nil || !slices.ContainsFunc(slices.Concat(software, javaSettings()), isWithin) {
+		return nil
+	}
+	switch info, err := os.Stat(root + path); {
+	case errors.Is(err, fs.ErrNotExist): // a folder above it is hidden
+		return nil
+	case err != nil:
+		return err
+	case info.IsDir():
+		return unix.Mount("tmpfs", root+path, "tmpfs", unix.MS_RDONLY, "")
+	}
+	return unix.Mount("/dev/null", root+path, "", unix.MS_BIND, "")
 }
 
 // javaSettings lists what Debian keeps of its Java under /etc, but for the folder that may have passwords.

@@ -35,7 +35,7 @@ var software = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/e
 type Box struct {
 	Command string
 	Files   map[string][]byte
-	// Hidden folders look empty, should they lie among the installed software.
+	// Hidden files and folders look empty, should they lie among the installed software.
 	Hidden []string
 	// Shown has more of the machine's folders that it may read, by the paths at which it sees them.
 	Shown map[string]string

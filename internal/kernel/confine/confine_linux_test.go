@@ -286,3 +286,11 @@ func onAThreadThatEnds(do func()) {
 	}()
 	<-done
 }
+
+func TestAHiddenFileOrFolderIsEmptyAndTheBoxKeepsItsOwn(t *testing.T) {
+	const command = "echo own > /tmp/own; cat /tmp/own; wc -c < /usr/bin/tac; ls /usr/share | wc -l"
+	hidden := []string{"/usr/bin/tac", "/usr/share", "/usr/share/doc", "/tmp", "/absent"}
+	if out, err := run(t, Box{Command: command, Hidden: hidden}); out != "own\n0\n0\n" {
+		t.Errorf("it printed %q: %v", out, err)
+	}
+}

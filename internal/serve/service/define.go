@@ -15,7 +15,6 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/plan"
-	"braid/internal/plan/syntax"
 	"braid/internal/run/driver"
 	"braid/internal/serve/auth"
 )
@@ -113,15 +112,6 @@ func (d *definer) overtake(ctx context.Context) (j ledger.Job, err error) {
 	return d.apply(ctx, change)
 }
 
-// claimOf gives the name that a user must own in order to change something. All that is in a schema
-// goes with the schema, since whoever could add a table to it could hide one of public from its views.
-func claimOf(key ddl.Key) string {
-	if key.Schema == ddl.Public {
-		return key.Name
-	}
-	return key.Schema + "."
-}
-
 func (d *definer) find(ctx context.Context, keys ...ddl.Key) ([]ledger.Definition, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
@@ -181,21 +171,6 @@ func (d *definer) checkNotOther(ctx context.Context, key ddl.Key) error {
 		return refuse("%s: %s is the name of job %s, whose output SQL cannot change; use another name, or `braid drop %[3]s`", d.Tag(), key, j.ID)
 	}
 	return err
-}
-
-// reserved are the schemas and databases that DuckDB or Postgres has for itself.
-var reserved = syntax.Set(ddl.Database + " information_schema memory system temp")
-
-// checkNewName refuses a name that would mean something else somewhere.
-func checkNewName(kind ddl.Kind, name string) error {
-	switch folded := syntax.Fold(name); {
-	case strings.Contains(name, "."):
-		return refuse("%q cannot name a %s, since a dot comes between a schema and a name", name, kind)
-	case kind == ddl.Schema && ddl.IsTemporary(name):
-	case strings.HasPrefix(folded, "pg_"), isJobID(folded), kind == ddl.Schema && reserved[folded], kind == ddl.Macro && strings.HasPrefix(folded, "braid_"):
-		return refuse("the name %s is reserved; give the %s another", name, kind)
-	}
-	return checkName(string(kind), name)
 }
 
 // home finds the schema in which something is to be created.

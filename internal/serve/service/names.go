@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"braid/internal/base/ddl"
 	"braid/internal/base/lazy"
 	"braid/internal/ledger"
 	"braid/internal/plan"
+	"braid/internal/plan/syntax"
 )
 
 // validName fits a file name and a command line, and has no other meaning in either.
@@ -21,6 +23,21 @@ func checkName(what, name string) error {
 		return invalid("%q cannot name a %s: use up to 128 letters, digits and _ . = + @ -", name, what)
 	}
 	return nil
+}
+
+// reserved are the schemas and databases that DuckDB, Postgres or braid has for itself.
+var reserved = syntax.Set(ddl.Database + " information_schema memory system temp " + syntax.Rejects)
+
+// checkNewName refuses a name that would mean something else somewhere.
+func checkNewName(kind ddl.Kind, name string) error {
+	switch folded := syntax.Fold(name); {
+	case strings.Contains(name, "."):
+		return refuse("%q cannot name a %s, since a dot comes between a schema and a name", name, kind)
+	case kind == ddl.Schema && ddl.IsTemporary(name):
+	case strings.HasPrefix(folded, "pg_"), isJobID(folded), kind == ddl.Schema && reserved[folded], kind == ddl.Macro && strings.HasPrefix(folded, "braid_"):
+		return refuse("the name %s is reserved; give the %s another", name, kind)
+	}
+	return checkName(string(kind), name)
 }
 
 // Loaded tables, jobs, and the tables and views that are created in the schema public share one set of
@@ -107,6 +124,11 @@ func isLoadedOrJob(ctx context.Context, from *ledger.Ledger, name string) (taken
 // refuseShadowed refuses a query that reads a created table or a view whose name a loaded table or an output has too.
 func refuseShadowed(ctx context.Context, from *ledger.Ledger, d ledger.Definition) error {
 	key := d.Key()
+	if key.Schema == syntax.Rejects && !key.Macro { // an earlier release let users make that schema
+		if loaded, err := from.HasTable(ctx, key.Name); loaded || err != nil {
+			return cmp.Or(err, refuse("%s is both a %s that was made in SQL, and the rejected lines of table %s; rename or drop the %[2]s", key, d.Kind, key.Name))
+		}
+	}
 	if key.Schema != ddl.Public || key.Macro {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 
 	"braid/api"
 	"braid/internal/base/ddl"
+	"braid/internal/base/shell"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/tabledb"
@@ -29,6 +30,34 @@ func owners(l *ledger.Ledger) core.Collection[string] {
 // ownerKey ignores the case of all letters, as the ledger does for a loaded table. SQL ignores only that of A to Z.
 func ownerKey(name string) string { return strings.ToLower(name) }
 
+// macroMark ends the claim on a macro or a function of the schema public, as ddl.Key.Unique spells it.
+const macroMark = "()"
+
+// claimOf gives the name that a user must own in order to change something. All that is in a schema
+// goes with the schema, since whoever could add a table to it could hide one of public from its views.
+func claimOf(key ddl.Key) string {
+	if key.Schema == ddl.Public {
+		return key.Unique()
+	}
+	return key.Schema + "."
+}
+
+// outerClaim gives the name whose owner decides who may take another, or nothing.
+//
+// `braid get` takes a.b for a table of the schema a, so a job of that name could pass for one. And a macro that has no claim yet goes
+// with the table's name, which is what disk formats up to 15 claimed for it.
+func outerClaim(ctx context.Context, from *ledger.Ledger, name string) (string, error) {
+	plain, isMacro := strings.CutSuffix(name, macroMark)
+	if !isMacro {
+		return enclosingName(name), nil
+	}
+	_, err := owners(from).Get(ctx, ownerKey(name))
+	if errors.Is(err, core.ErrNotFound) {
+		return plain, nil
+	}
+	return "", err
+}
+
 // claimName refuses a name that is another user's, and makes a new one the caller's. An
 // administrator may use any, on the record, and it stays its owner's.
 func (s *Service) claimName(ctx context.Context, name string) error {
@@ -38,9 +67,11 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	user := auth.From(ctx)
-	// `braid get` takes a.b for a table of the schema a, so a job of that name could pass for one.
 	claimant := user.Name
-	if outer := enclosingName(name); outer != "" {
+	outer, err := outerClaim(ctx, s.Ledger, name)
+	if err != nil {
+		return err
+	} else if outer != "" {
 		owner, err := owners(s.Ledger).Get(ctx, ownerKey(outer))
 		if err == nil && owner != user.Name {
 			claimant, err = owner, useAnothers(ctx, outer, owner)
@@ -65,7 +96,11 @@ func claimWith(ctx context.Context, s *Service, spec *ledger.Spec, name string) 
 	reading, cancel := patiently(ctx)
 	defer cancel()
 	collection, premises := owners(s.Ledger.Local()), slices.Clip(spec.Premises)
-	for _, claimed := range slices.Compact([]string{name, cmp.Or(enclosingName(name), name)}) {
+	outer, err := outerClaim(reading, s.Ledger.Local(), name)
+	if err != nil {
+		return err
+	}
+	for _, claimed := range slices.Compact([]string{name, cmp.Or(outer, name)}) {
 		owner, premise, err := collection.Peek(reading, ownerKey(claimed))
 		switch {
 		case err != nil:
@@ -126,7 +161,8 @@ func claim(ctx context.Context, l *ledger.Ledger, key, claimant string) (owner s
 // useAnothers lets only an administrator through, and records either outcome.
 func useAnothers(ctx context.Context, name, owner string) (err error) {
 	if user := auth.From(ctx); !user.May(auth.Administer) {
-		err = fmt.Errorf("%w: the name %s is %s's; choose another, or have an administrator run `braid user give %s %[2]s`", auth.ErrForbidden, name, owner, user.Name)
+		err = fmt.Errorf("%w: the name %s is %s's; choose another, or have an administrator run `braid user give %s %s`",
+			auth.ErrForbidden, name, owner, user.Name, shell.Word(name))
 	}
 	auth.Audit(ctx, "use another user's name", err, "name", name, "owner", owner)
 	return err
@@ -191,10 +227,20 @@ func (s *Service) GiveName(ctx context.Context, req *api.GiveNameRequest) (_ *ap
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	defer func() { auth.Audit(ctx, "give a name", err, "name", req.Name, "to", req.User) }()
-	if err := checkName("job", req.Name); err != nil {
+	if err := checkName("job", strings.TrimSuffix(strings.TrimPrefix(req.Name, "environment "), macroMark)); err != nil {
 		return nil, err
 	}
 	if err := checkUsers(ctx, s.Gate, req.User); err != nil {
+		return nil, err
+	}
+	// A plain name stands for its macro too, if there has been one.
+	err = owners(s.Ledger).Update(ctx, ownerKey(req.Name+macroMark), func(owner *string) (*string, error) {
+		if owner == nil {
+			return nil, nil
+		}
+		return &req.User, nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return new(api.Done), owners(s.Ledger).Put(ctx, ownerKey(req.Name), req.User)
