@@ -161,7 +161,7 @@
 // The job → What happens:
 //
 //   - Is already running → It keeps its rows, and their space is freed when it ends
-//   - Has a lower bound among the expired dates → It fails at once. With `--allow-partial` it runs, and is marked as partial
+//   - Has a lower bound among the expired dates, on the partitions or on a column of times that follows them → It fails at once. With `--allow-partial` it runs, and is marked as partial
 //   - Has filters that exclude the expired rows, judged by any column's bounds → It runs as usual
 //   - Is any other, such as one without a filter → It runs without those rows, and warns. Jobs that read its output warn too
 //

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"braid/internal/base/partition"
@@ -246,10 +247,39 @@ func (v *MissingInput) noteExpired(q *questionnaire, table tabledb.Table, passed
 	for scan, names := range bounded.byScan {
 		suspect = suspect || names && len(passed[scan]) > 0
 	}
+	fail := sync.OnceFunc(func() {
+		v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
+	})
 	// Statistics cannot rule out make_date(year, month, day) = current_date, so it takes the dates themselves to fail a job.
 	bounded.askWhichAreNamed(q, table.Name, table.Retention.StillGone(), func(named []string, blank bool) {
 		if len(named) > 0 || blank && suspect {
-			v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
+			fail()
+		}
+	})
+	for _, column := range tabledb.ColumnsOfTheDate(table) {
+		askWhetherTimesAreNamed(q, table, column, passed, fail)
+	}
+}
+
+// askWhetherTimesAreNamed calls named if a scan may read expired rows, and has a lower bound on a column of times that lets in an
+// expired day. The statistics alone could be those of one row from a wrong clock.
+func askWhetherTimesAreNamed(q *questionnaire, table tabledb.Table, column string, mayRead plan.PartitionAnswer, named func()) {
+	dayOf := func(at time.Time) string { return column + "_@=" + at.Format(time.DateOnly) }
+	var longAgo, gone []string
+	for i := range 366 { // every month, day of the month and day of the week
+		longAgo = append(longAgo, dayOf(time.Date(1904, 1, 1+i, 0, 0, 0, 0, time.UTC)))
+	}
+	for _, name := range table.Retention.StillGone() {
+		p, _ := table.Retention.By.Parse(name)
+		for at := p.Start; at.Before(p.End); at = at.AddDate(0, 0, 1) {
+			gone = append(gone, dayOf(at))
+		}
+	}
+	q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: slices.Concat(longAgo, slices.Compact(gone))}, func(scans plan.PartitionAnswer) {
+		for i, passed := range scans { // each in the order of the question
+			if len(passed) > 0 && !slices.Contains(longAgo, passed[0]) && len(mayRead[i]) > 0 {
+				named()
+			}
 		}
 	})
 }
