@@ -211,13 +211,14 @@ func (l *Ledger) Retain(ctx context.Context, table string, days int, dropNow boo
 		switch {
 		case old.Days == days && sameColumns:
 			return nil
-		case needsConsent && len(due) == 0 && h.NeedPause() != nil: // the rows that would go may be in a site's unpublished loads
-			return h.NeedPause()
 		case days > 0 && len(now.Loads) > 0 && len(now.Periods()) == 0:
 			return fmt.Errorf("%w: table %s has no loaded partition with a date, such as day=2027-01-04, so nothing would ever expire", core.ErrInvalid, table)
 		case len(due) > 0 && needsConsent:
 			return fmt.Errorf("%w: keeping %d days would at once drop %d rows of table %s, all from before %s by %s, for good; if that is meant, add --drop-now",
 				core.ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, today).Format(time.DateOnly), strings.Join(h.Retention.By, "/"))
+		}
+		if _, err := h.Whole(); err != nil && needsConsent { // the rows that would go may be in a site's unpublished loads
+			return err
 		}
 		h.Retention.Days, h.Retention.Reopened = days, len(old.Expired) > 0 && (old.Reopened || days == 0 || days > old.Days)
 		t.extend(h.Head)
