@@ -244,6 +244,14 @@ func (t *txn) forgetSite(h tabledb.History, site piece.Site) (more bool) {
 	var dropped []string // which makes the outputs that have read them stale
 	// The sites that handed rows to this one may be in service again, and their seals must not vouch for what has gone.
 	noteLosses := func() tabledb.History {
+		// Nobody knows what a site with a tail was loading. One that was being drained has none, and may still have had rows.
+		unknown := tabledb.FailedLoad{Site: site, Partitions: []string{""}, Since: h.Version + 1}
+		isNoted := func(s tabledb.FailedLoad) bool {
+			return s.Site == site && !s.Dropped && len(s.Owing) == 0 && slices.Contains(s.Partitions, "")
+		}
+		if (len(dropped) > 0 || h.Grants.Of(site).MayHaveTail()) && !slices.ContainsFunc(h.FailedLoads, isNoted) {
+			h.FailedLoads = append(slices.Clip(h.FailedLoads), unknown)
+		}
 		if h.Head = h.WithDroppedRows(dropped); len(inherited) == 0 {
 			return h
 		}
@@ -276,10 +284,7 @@ func (t *txn) forgetSite(h tabledb.History, site piece.Site) (more bool) {
 			size += len(t.Writes[counted].ValueBytes())
 		}
 	}
-	g := h.Grants.Of(site)
-	if g.End(t.Txn, h.Id); g.MayHaveTail() { // nobody knows what it was loading
-		h.FailedLoads = append(slices.Clip(h.FailedLoads), tabledb.FailedLoad{Site: site, Partitions: []string{""}, Since: h.Version + 1})
-	}
+	h.Grants.Of(site).End(t.Txn, h.Id)
 	if _, attached := tabledb.AttachmentAt(h.Attachments, site); len(t.Writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
 		return false
 	}
@@ -287,9 +292,7 @@ func (t *txn) forgetSite(h tabledb.History, site piece.Site) (more bool) {
 	if slices.Contains(h.Sites, site) {
 		h.FailedLoads = tabledb.MarkDeclared(h.FailedLoads, site)
 	}
-	if h.Sites = slices.DeleteFunc(slices.Clone(h.Sites), func(s piece.Site) bool { return s == site }); len(h.Sites) == 0 {
-		h.SealBy = nil // nobody is left to seal
-	}
+	h.Sites = h.DeclaredAfter(t.TableTxn, site)
 	t.Advance(h.Head)
 	return false
 }

@@ -214,6 +214,9 @@ func (h History) accepts(load Load) error {
 	if len(p.Heals) > 0 {
 		return nil
 	}
+	if err := h.checkHasSealer(); err != nil {
+		return err
+	}
 	if len(h.Sites) > 0 && !slices.Contains(h.Sites, load.Site) {
 		return fmt.Errorf("%w: table %s is declared for %v; declare %s too, to load it there", core.ErrInvalid, h.Name, h.Sites, load.Site)
 	}

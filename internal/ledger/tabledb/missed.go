@@ -7,6 +7,7 @@ package tabledb
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ type MissedDrop struct {
 const missedDropsKept = 16
 
 // noteMissed tells the sites that have not paused of a drop, and gives the head's MissedDrops. An empty selection names
-// no rows. A site that has paused has published all that came before, so only its log's last minute needs its records.
+// no rows.
 func (t *Txn) noteMissed(w Whole, s Selection, lost Losses) (all []MissedDrop) {
 	w.Grants.noteMissed(t.Txn, w.Head)
 	for _, g := range w.Grants {
@@ -67,4 +68,41 @@ func (h History) voids(site piece.Site, e Event) bool {
 		now := h.Latest()
 		return d.Named && Selection{Partition: d.Partition}.In(now).names(seal) || slices.ContainsFunc(d.Lost, now.shutOutBy(seal))
 	})
+}
+
+// escapees finds the partitions of some of a site's loads that a drop after a version would have taken, had they been
+// published. It passes over the loads that are owed already. One that was confirmed after the drop is meant to stay.
+func (h History) escapees(site piece.Site, loads []Load, after int64, owed []piece.Position) (found []twin) {
+	for _, d := range h.MissedDrops {
+		if d.Site != site || !d.Named || d.Version <= after {
+			continue
+		}
+		s := Selection{Site: site, Partition: d.Partition}.In(h.Latest())
+		for i := range loads {
+			load, at := &loads[i], loads[i].Positions.Last
+			if at <= d.Published || load.Judged >= d.Version || load.Committed.After(d.At) || slices.Contains(owed, at) {
+				continue
+			}
+			for _, p := range load.Partitions {
+				if p.Rows > 0 && s.contains(p.Name) && h.stillHas(load, p.Name) {
+					found = append(found, twin{at, p.Name, d.escapedBy(load.ID, s.dropCommand(h.Name))})
+				}
+			}
+		}
+	}
+	return found
+}
+
+func (d MissedDrop) escapedBy(load piece.Owner, command string) string {
+	return fmt.Sprintf("the drop at %s could not reach this site, and missed loads from before it, such as %s; if they should "+
+		"go too, drop them by their ids, or all with `%s`", d.At.Format(time.DateTime+" MST"), load, command)
+}
+
+// stillHas reports whether a partition of one of a log's loads is yet to be published, or may be in the table.
+func (h History) stillHas(load *Load, partition string) bool {
+	at := load.Positions.Last
+	holds := func(l Load) bool {
+		return l.Origin() == load.Site && l.Positions.First <= at && at <= l.Positions.Last && l.Has(partition)
+	}
+	return at > h.Grants.Of(load.Site).Published || slices.ContainsFunc(recentLoads(h.Latest(), load.Judged), holds)
 }

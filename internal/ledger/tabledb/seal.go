@@ -297,3 +297,34 @@ func (h Head) coversAny(partitions map[piece.Site][]string) func(Seal) bool {
 func (t Table) SealedAt(site piece.Site) func(partition string) bool {
 	return sealedBy(t.Declaration, typesOf(t), t.Seals, site)
 }
+
+// DeclaredAfter gives the table's declared sites once one of them has been removed. If that was the last to seal it,
+// the heirs that hold its rows take its place, and its seals. Without an heir nobody can load the table until it is declared again.
+func (h History) DeclaredAfter(t *Txn, removed piece.Site) []piece.Site {
+	sites := Except(h.Sites, func(site piece.Site) bool { return site == removed })
+	if len(sites) > 0 || len(h.Sites) == 0 || len(h.SealBy) == 0 {
+		return sites
+	}
+	for _, load := range h.Latest().Loads {
+		wasItsOwn := load.Origin() == removed || slices.Contains(load.HeldBy, removed)
+		if wasItsOwn && load.Site != removed && !slices.Contains(sites, load.Site) {
+			sites = append(sites, load.Site)
+		}
+	}
+	for _, seal := range h.seals {
+		for i := 0; i < len(sites) && seal.Site == removed; i++ {
+			t.Put(sealKey(h.Name, Seal{sites[i], seal.Partition}), Seal{sites[i], seal.Partition})
+		}
+	}
+	slices.Sort(sites)
+	return sites
+}
+
+// checkHasSealer keeps a table whose last declared site has been removed from taking rows that no job would wait for.
+func (h History) checkHasSealer() error {
+	if len(h.SealBy) == 0 || len(h.Sites) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: table %s needs seals, and the last site that was declared for it has been removed; first run "+
+		"`braid declare %[2]s --sites SITE --seal-by %s`", core.ErrInvalid, h.Name, strings.Join(h.SealBy, ","))
+}

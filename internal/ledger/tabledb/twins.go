@@ -1,7 +1,7 @@
 package tabledb
 
-// This file finds a file that two sites have each confirmed before they heard of the other's load. That leaves a debt,
-// which holds jobs until the user has decided.
+// This file judges a site's log against what was published without it: another site's load of the same file, a revert
+// or a listing that brought that file, and a drop (missed.go). Each leaves a debt, which holds jobs until the user has decided.
 
 import (
 	"context"
@@ -39,9 +39,10 @@ func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History, leftOut .
 		return true, nil
 	}
 	done := search.done
-	compare := func(loads []Load, after int64, next moment) (bool, error) {
+	compare := func(loads, suspects []Load, after int64, next moment) (bool, error) {
 		isExcused := func(l Load) bool { return l.Appends || slices.Contains(tail.Twinned, l.Positions.Last) }
-		twins, err := in.twinsOf(ctx, h, Except(loads, isExcused), after, leftOut)
+		twins, err := in.twinsOf(ctx, h, Except(suspects, isExcused), after, leftOut)
+		twins = append(twins, h.escapees(in.Site(), loads, after, tail.Twinned)...)
 		if err == nil && len(twins) > 0 {
 			err = in.Change(ctx, h.Id, func(t *LogTxn) error { return t.oweTwins(twins) })
 			return err == nil, err
@@ -52,25 +53,29 @@ func (in *Intake) FindTwins(ctx context.Context, tail Tail, h History, leftOut .
 	}
 	fresh := tail.After(done.position)
 	if h.Version > done.version {
-		others := in.othersSince(h, done.version, leftOut)
-		suspects := in.suspects(ctx, tail.Loads[:len(tail.Loads)-len(fresh)], others)
-		found, err := compare(suspects, done.version, moment{h.Version, min(done.position, tail.Position)})
+		earlier := tail.Loads[:len(tail.Loads)-len(fresh)]
+		suspects := in.suspects(ctx, earlier, in.othersSince(h, done.version, leftOut))
+		found, err := compare(earlier, suspects, done.version, moment{h.Version, min(done.position, tail.Position)})
 		if found || err != nil {
 			return found, err
 		}
 	}
 	for some := range slices.Chunk(fresh, comparedAtOnce) {
-		if found, err := compare(some, 0, moment{h.Version, some[len(some)-1].Positions.Last}); found || err != nil {
+		if found, err := compare(some, some, 0, moment{h.Version, some[len(some)-1].Positions.Last}); found || err != nil {
 			return found, err
 		}
 	}
 	return false, nil
 }
 
-// othersSince gives the loads that other sites have published after a version.
+// othersSince gives the loads that have brought rows after a version, other than through this site's log.
+// It leaves out the listings of an attachment whose files are all said to be new.
 func (in *Intake) othersSince(h History, version int64, leftOut []piece.Site) []Load {
 	return Except(recentLoads(h.Latest(), version), func(l Load) bool {
-		return l.Origin() == in.Site() || l.Since <= version || slices.Contains(leftOut, l.Site)
+		at, _ := AttachmentAt(h.Attachments, l.Site)
+		isBack := slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.Since > version })
+		isExcused := l.IsAttached() && at.Append || !l.IsAttached() && l.Origin() == in.Site()
+		return isExcused || l.Since <= version && !isBack || slices.Contains(leftOut, l.Site)
 	})
 }
 
@@ -81,7 +86,7 @@ func (in *Intake) suspects(ctx context.Context, loads, others []Load) (found []L
 		return nil
 	}
 	marks := map[uint32]bool{}
-	for _, other := range Except(others, Load.IsAttached) {
+	for _, other := range others {
 		for _, mark := range slices.Concat(other.Marks, other.Contents) {
 			marks[mark] = true
 		}
@@ -107,7 +112,7 @@ func (in *Intake) suspects(ctx context.Context, loads, others []Load) (found []L
 // markOfHash gives a source's contentMark from its contentHash.
 func markOfHash(hash uint64) uint32 { return uint32(hash >> 32) }
 
-// A twin is a file of one of the log's loads that another site has loaded too.
+// A twin is a partition of one of the log's loads that perhaps should not count, as when another site has loaded its file too.
 type twin struct {
 	load           piece.Position
 	partition, why string
@@ -159,13 +164,40 @@ func (in *Intake) twinsOf(ctx context.Context, h History, loads []Load, compared
 	if err != nil {
 		return nil, err
 	}
+	attached, err := in.attachedTwins(ctx, others, offer)
+	if err != nil {
+		return nil, err
+	}
 	for _, s := range offer.Sources {
-		if own, f := brought[s.content()], c.byContent[s.content()]; f != nil && f.load.FirstVersion() < publishedIn(h, own) {
-			twins = append(twins, twin{own.Positions.Last, s.Partition, fmt.Sprintf("%s has the same bytes as %s, and neither site had heard of the other's; if that is one file, run `%s`",
-				own.ID, f.describe(), DropCommand(now.Name, LoadPartition{own.ID, s.Partition}))})
+		own := brought[s.content()]
+		for _, f := range []*loadedFile{c.byContent[s.content()], attached(s)} {
+			if f != nil && f.arrival() < publishedIn(h, own) {
+				why := fmt.Sprintf("%s has the same bytes as %s, and neither site had heard of the other's; if that is one file, run `%s`",
+					own.ID, now.describeFile(f), DropCommand(now.Name, LoadPartition{own.ID, s.Partition}))
+				twins = append(twins, twin{own.Positions.Last, s.Partition, why})
+			}
 		}
 	}
 	return twins, ctx.Err()
+}
+
+// attachedTwins gives the search for a listed file that would have been refused, had the listing seen an offered one.
+func (in *Intake) attachedTwins(ctx context.Context, loads []Load, offer Offer) (func(Source) *loadedFile, error) {
+	loads = Except(loads, func(l Load) bool { return !l.IsAttached() })
+	files, err := in.Ledger.RelatedFiles(ctx, loads, in.Site(), Offer{Sources: offer.Sources, types: offer.types})
+	has := newLikeness(in.Site(), files)
+	return func(s Source) *loadedFile {
+		if f := has.byContent[s.content()]; f != nil && f.load.Since == f.load.Attached { // see checkListing
+			return f
+		}
+		return has.byPlace[placeOf(s.plainly())]
+	}, err
+}
+
+// arrival is the version in which the table got the file, or got it back by a revert.
+func (f *loadedFile) arrival() int64 {
+	at, _ := findPartition(f.load.Partitions, f.unit().Partition)
+	return max(f.load.FirstVersion(), f.load.Partitions[at].Since)
 }
 
 // filesWithRows checks no signature, since the load is of this site's own log, and a dark site's tail has tens of

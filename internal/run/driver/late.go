@@ -80,7 +80,7 @@ func (d delay) String() string {
 		return describeWatermark(d)
 	}
 	if d.doubles {
-		return fmt.Sprintf("site %s has loaded a file into table %s that another site has loaded too", d.site, d.table)
+		return fmt.Sprintf("site %s has loaded a file into table %s that another site has loaded too, or that a drop has missed", d.site, d.table)
 	}
 	if d.forgotten {
 		return fmt.Sprintf("site %s may have lost its newest loads of table %s", d.site, d.table)

@@ -1,0 +1,126 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	"braid/internal/base/piece"
+	"braid/internal/ledger"
+	"braid/internal/ledger/core"
+	"braid/internal/ledger/tabledb"
+)
+
+// withoutB gives site a's handle as it is while b is cut off.
+func (f fixture) withoutB() *ledger.Ledger {
+	book := f.at("a")
+	book.InReach = func(site piece.Site) bool { return site != "b" }
+	return book
+}
+
+// M7051.
+func TestALoadThatADropHasMissedHoldsJobsUntilTheUserDecides(t *testing.T) {
+	for name, c := range map[string]struct {
+		drop             tabledb.Selection
+		loadsLater, owes bool
+	}{
+		"its partition":         {drop: tabledb.Selection{Partition: "day=1"}, owes: true},
+		"its site":              {drop: tabledb.Selection{Site: "b"}, owes: true},
+		"another partition":     {drop: tabledb.Selection{Partition: "day=2"}},
+		"another site":          {drop: tabledb.Selection{Partition: "day=1", Site: "a"}},
+		"a load after the drop": {drop: tabledb.Selection{Partition: "day=1"}, loadsLater: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.add("a", plainly, at(1, "day=1", "a's first"), at(2, "day=2", "a's second"))
+			f.add("b", plainly, at(3, "day=1", "b's first"))
+			load := func() { f.confirm("b", tabledb.Intent{Append: true}, at(4, "day=1", "unpublished")) }
+			if !c.loadsLater {
+				load()
+			}
+			ok(f.withoutB().DropAsOf(f.ctx, "t", c.drop, 0))
+			if c.loadsLater {
+				load()
+			}
+			owed := f.findTwins("b")
+			if f.same(len(owed.Partitions) > 0, c.owes); c.owes {
+				f.same(strings.Contains(owed.Owing[0].String(), "braid drop --table t --site b"), true)
+				ok(0, f.Forgo(f.ctx, "t", "b", tabledb.Waiver{}))
+				f.same(len(f.findTwins("b").Partitions), 0)
+			}
+		})
+	}
+}
+
+// M7052.
+func TestADarkSitesLoadOfAFileThatARevertOrAListingBringsHoldsJobs(t *testing.T) {
+	list := func(partition string, appends bool) func(fixture, *ledger.Ledger, piece.Owner) {
+		return func(f fixture, book *ledger.Ledger, _ piece.Owner) {
+			listing := tabledb.Listing{Attachment: tabledb.Attachment{Site: "a", Location: "/exports", Append: appends}, Columns: numbers}
+			listing.Load, listing.Sources = ok(book.BeginEmpty(f.ctx, "t", "a/0")), []tabledb.Source{at(9, partition, "stray")}
+			if !appends {
+				listing.New = listing.Sources
+			}
+			ok(book.CommitListing(f.ctx, listing))
+		}
+	}
+	for name, c := range map[string]struct {
+		change func(fixture, *ledger.Ledger, piece.Owner)
+		owes   bool
+	}{
+		"a revert":                      {func(f fixture, book *ledger.Ledger, fix piece.Owner) { ok(book.Revert(f.ctx, "t", fix, "a/0", true)) }, true},
+		"an attach":                     {list("day=1", false), true},
+		"an attach of another day":      {list("day=2", false), true},
+		"an attach whose files are new": {list("day=1", true), false},
+	} {
+		for _, comparedBefore := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				f := setUp(t)
+				f.add("a", plainly, at(1, "day=1", "stray"))
+				f.add("b", plainly, at(2, "day=1", "b's first"))
+				fix := f.add("a", tabledb.Intent{Replace: []string{"day=1"}, DropUnmatched: true}, at(3, "day=1", "own"))
+				f.confirm("b", plainly, at(4, "day=1", "stray"))
+				if log := f.site("b").Log; comparedBefore {
+					s := ok(log.Publishing.Read(f.ctx, idOfT()))
+					f.same(ok(log.FindTwins(f.ctx, s.Tail, s.Table)), false)
+				}
+				c.change(f, f.withoutB(), fix.ID)
+				f.same(len(f.findTwins("b").Partitions) > 0, c.owes)
+			})
+		}
+	}
+}
+
+// M7403.
+func TestJobsAreWarnedOfTheRowsOfASiteThatWasLostInItsDrain(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=1"})
+	f.load("t", "b", file{"y", "day=1"})
+	ok(0, tabledb.Barriers{Ledger: &f.TableDB}.End(f.ctx, "b"))
+	ok(0, f.ForgetSite(f.ctx, "b"))
+	f.same(len(f.table().Failures("b")), 1)
+}
+
+// M7404.
+func TestATableStillNeedsSealsOnceItsLastSiteHasBeenRemoved(t *testing.T) {
+	for name, hasHeir := range map[string]bool{"with an heir": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			ok(0, f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}))
+			load := f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"})
+			f.seal("a", "day=1")
+			if hasHeir {
+				f.handOver(load, "b")
+			}
+			ok(0, f.ForgetSite(f.ctx, "a"))
+			_, err := f.begin("t", "b", file{"z", "day=3"})
+			if !hasHeir {
+				f.is(err, core.ErrInvalid)
+				ok(0, f.Declare(f.ctx, "t", tabledb.Declaration{Sites: []piece.Site{"b"}, SealBy: []string{"day"}}))
+				f.load("t", "b", file{"z", "day=3"})
+				return
+			}
+			f.is(err, nil)
+			f.same(f.table().Unsealed([]string{"day=1", "day=2", "day=3"}), "[{b day=2} {b day=3}]")
+		})
+	}
+}
