@@ -80,10 +80,10 @@ func TestADataFolderServesOneNodeInOneFormat(t *testing.T) {
 	refused(c, "another node is using")
 	lock.Close()
 	refused(Config{Peer: Peer{Name: "a/1"}, Data: c.Data}, "belongs to a/0")
-	if err := os.WriteFile(filepath.Join(c.Data, "label.yaml"), []byte("format: 16\nnode: a/0\n"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(c.Data, "label.yaml"), []byte("format: 17\nnode: a/0\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	refused(c, "is in format 16, and this braid reads only up to 15")
+	refused(c, "is in format 17, and this braid reads only up to 16")
 }
 
 func TestADataFoldersFormatIsNeverGuessed(t *testing.T) {
@@ -91,18 +91,19 @@ func TestADataFoldersFormatIsNeverGuessed(t *testing.T) {
 	if err := os.Mkdir(c.StoreDir(), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	const today, absent, damaged = "format: 15\nnode: a/0\n", "", "form\x00t: 4\nnode"
+	const today, absent, damaged = "format: 16\nnode: a/0\n", "", "form\x00t: 4\nnode"
 	for _, test := range []struct{ label, second, refusal string }{
 		{absent, absent, "its format is unknown"},
 		{damaged, damaged, "its format is unknown"},
 		{"format: 2\nnode: a/0\n", absent, "is in format 2, and this braid opens none before 3"},
-		{damaged, "format: 16\nnode: a/0\n", "is in format 16"},
+		{damaged, "format: 17\nnode: a/0\n", "is in format 17"},
 		{"format: 4\nnode: a/0\n", absent, ""},
 		{"format: 5\nnode: a/0\n", "format: 5\nnode: a/0\n", ""},
 		{"format: 9\nnode: a/0\n", absent, ""},
 		{"format: 11\nnode: a/0\n", absent, ""},
 		{"format: 12\nnode: a/0\n", absent, ""},
 		{"format: 13\nnode: a/0\n", absent, ""},
+		{"format: 15\nnode: a/0\n", absent, ""},
 		{"format: 14\nnode: a/0\n", absent, ""},
 		{damaged, today, ""},
 		{today, absent, ""},

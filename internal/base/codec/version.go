@@ -7,7 +7,7 @@ import (
 
 // DiskFormat is the version of a data folder and of a backup, with all that is in them. It rises whenever
 // an earlier release would misread, or would lose, something that this one stores (docs/formats.md).
-const DiskFormat = 15
+const DiskFormat = 16
 
 // ErrNewer means that a later release of braid stored something in a form that this one must not read or change.
 var ErrNewer = errors.New("a newer release of braid wrote it")
@@ -38,4 +38,4 @@ func (c Codec) UnmarshalStored(what string, newest int, data []byte, into any) e
 }
 
 // WireVersion changes whenever nodes would misunderstand each other's messages or the labels in them, or a node and a client would.
-const WireVersion = "20"
+const WireVersion = "21"

@@ -61,8 +61,8 @@ func TestALogOfFormat3KeepsItsPlaceAndGainsChecksumsOnce(t *testing.T) {
 }
 
 func TestABackupOfANewerFormatIsRefusedByName(t *testing.T) {
-	_, err := unpack(strings.NewReader("braid ledger backup 16\nanything"), filepath.Join(t.TempDir(), "backup"))
-	if !errors.Is(err, codec.ErrNewer) || !strings.Contains(err.Error(), "format 16") {
+	_, err := unpack(strings.NewReader("braid ledger backup 17\nanything"), filepath.Join(t.TempDir(), "backup"))
+	if !errors.Is(err, codec.ErrNewer) || !strings.Contains(err.Error(), "format 17") {
 		t.Errorf("got %v", err)
 	}
 }
