@@ -78,5 +78,8 @@ const SinceHeader = "Braid-Since"
 // DrawnRequestID begins the id that a client draws for a request without one. Such a request comes again only if its answer was lost.
 const DrawnRequestID = "drawn:"
 
+// Abandoned is the reason of a job that was cancelled by a ChangeRequest with that field.
+const Abandoned = "its client had gone"
+
 // ColumnsNotKnown is in the error for describing a query that reads a job which is not bound yet, or a table without a load. Such a query can still be submitted.
 const ColumnsNotKnown = " are not known "

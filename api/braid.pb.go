@@ -684,10 +684,19 @@ type SubmitRequest struct {
 	// The job fails if a column of such a type has changed by the time that its input is there.
 	ValueTypes []string `protobuf:"bytes,345,rep,name=value_types,json=valueTypes,proto3" json:"value_types,omitempty"`
 	// Says that the client has checked that no string in the SQL is rounded beside a number. The job then fails if a column that had only NULLs has got a type.
-	CheckedStrings bool      `protobuf:"varint,346,opt,name=checked_strings,json=checkedStrings,proto3" json:"checked_strings,omitempty"`
-	Deferral       *Deferral `protobuf:"bytes,260,opt,name=deferral,proto3" json:"deferral,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	CheckedStrings bool `protobuf:"varint,346,opt,name=checked_strings,json=checkedStrings,proto3" json:"checked_strings,omitempty"`
+	// If set, the statement is refused unless the SQL table that it writes to, drops or replaces has this Relation.job, or there
+	// is none and this is empty. A slash and a count may follow, which must be its Relation.writes when the statement is submitted.
+	ExpectedTable *string `protobuf:"bytes,470,opt,name=expected_table,json=expectedTable,proto3,oneof" json:"expected_table,omitempty"`
+	// For a client that is rebuilding a table or a view: frozen, hidden or staged, and its SCHEMA.NAME. A frozen one may only be
+	// read, a hidden one may not be used, and the name of a staged one stands for NAME__dbt_staged.
+	Model string `protobuf:"bytes,471,opt,name=model,proto3" json:"model,omitempty"`
+	// SCHEMA.NAME of a view, for a client that has shaped the statement by its columns. The statement is refused if the view
+	// no longer gives the types that it was created with.
+	ExpectedView  string    `protobuf:"bytes,472,opt,name=expected_view,json=expectedView,proto3" json:"expected_view,omitempty"`
+	Deferral      *Deferral `protobuf:"bytes,260,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -851,6 +860,27 @@ func (x *SubmitRequest) GetCheckedStrings() bool {
 		return x.CheckedStrings
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetExpectedTable() string {
+	if x != nil && x.ExpectedTable != nil {
+		return *x.ExpectedTable
+	}
+	return ""
+}
+
+func (x *SubmitRequest) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *SubmitRequest) GetExpectedView() string {
+	if x != nil {
+		return x.ExpectedView
+	}
+	return ""
 }
 
 func (x *SubmitRequest) GetDeferral() *Deferral {
@@ -1326,7 +1356,9 @@ type ChangeRequest struct {
 	// request that is repeated or arrives late does no harm.
 	Attempt string `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// For Retry: as in SubmitRequest, from now on.
-	AllowPartial  bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	AllowPartial bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// For Cancel: nobody has asked for it, but the job's client has gone. The job's reason says so.
+	Abandoned     bool `protobuf:"varint,470,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1410,13 @@ func (x *ChangeRequest) GetAttempt() string {
 func (x *ChangeRequest) GetAllowPartial() bool {
 	if x != nil {
 		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -2859,6 +2898,7 @@ type ExplainRequest struct {
 	// For sql: as in SubmitRequest.
 	SearchPath    []string `protobuf:"bytes,3,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
 	TimeZone      string   `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	Model         string   `protobuf:"bytes,471,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2928,6 +2968,13 @@ func (x *ExplainRequest) GetSearchPath() []string {
 func (x *ExplainRequest) GetTimeZone() string {
 	if x != nil {
 		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *ExplainRequest) GetModel() string {
+	if x != nil {
+		return x.Model
 	}
 	return ""
 }
@@ -4348,7 +4395,9 @@ type CatalogRequest struct {
 	// Have the nearest voter catch up first. If the ledger's leader is out of reach, a listing goes on, and a query fails.
 	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
 	// List only what SQL statements have made.
-	DefinedOnly   bool `protobuf:"varint,5,opt,name=defined_only,json=definedOnly,proto3" json:"defined_only,omitempty"`
+	DefinedOnly bool `protobuf:"varint,5,opt,name=defined_only,json=definedOnly,proto3" json:"defined_only,omitempty"`
+	// For sql: as in SubmitRequest.
+	Model         string `protobuf:"bytes,471,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4409,6 +4458,13 @@ func (x *CatalogRequest) GetDefinedOnly() bool {
 		return x.DefinedOnly
 	}
 	return false
+}
+
+func (x *CatalogRequest) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
 }
 
 type CatalogResponse struct {
@@ -10867,7 +10923,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\x9d\x06\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x9a\a\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -10890,11 +10946,15 @@ const file_braid_proto_rawDesc = "" +
 	"\rsource_digest\x18\x9e\x02 \x01(\tR\fsourceDigest\x12 \n" +
 	"\vvalue_types\x18\xd9\x02 \x03(\tR\n" +
 	"valueTypes\x12(\n" +
-	"\x0fchecked_strings\x18\xda\x02 \x01(\bR\x0echeckedStrings\x12/\n" +
+	"\x0fchecked_strings\x18\xda\x02 \x01(\bR\x0echeckedStrings\x12+\n" +
+	"\x0eexpected_table\x18\xd6\x03 \x01(\tH\x00R\rexpectedTable\x88\x01\x01\x12\x15\n" +
+	"\x05model\x18\xd7\x03 \x01(\tR\x05model\x12$\n" +
+	"\rexpected_view\x18\xd8\x03 \x01(\tR\fexpectedView\x12/\n" +
 	"\bdeferral\x18\x84\x02 \x01(\v2\x12.braid.v1.DeferralR\bdeferral\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
+	"\x0f_expected_table\"d\n" +
 	"\bDeferral\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\tR\x05after\x12\x14\n" +
 	"\x05reads\x18\x02 \x03(\tR\x05reads\x12\x16\n" +
@@ -10939,11 +10999,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x1d\n" +
 	"\n" +
-	"late_sites\x18\x03 \x01(\bR\tlateSites\"`\n" +
+	"late_sites\x18\x03 \x01(\bR\tlateSites\"\x7f\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12#\n" +
-	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\"C\n" +
+	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12\x1d\n" +
+	"\tabandoned\x18\xd6\x03 \x01(\bR\tabandoned\"C\n" +
 	"\x06Change\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\bR\achanged\"\xc8\x04\n" +
@@ -11064,13 +11125,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05after\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\x81\x01\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x98\x01\n" +
 	"\x0eExplainRequest\x12\x12\n" +
 	"\x03job\x18\x01 \x01(\tH\x00R\x03job\x12\x12\n" +
 	"\x03sql\x18\x02 \x01(\tH\x00R\x03sql\x12\x1f\n" +
 	"\vsearch_path\x18\x03 \x03(\tR\n" +
 	"searchPath\x12\x1b\n" +
-	"\ttime_zone\x18\x04 \x01(\tR\btimeZoneB\t\n" +
+	"\ttime_zone\x18\x04 \x01(\tR\btimeZone\x12\x15\n" +
+	"\x05model\x18\xd7\x03 \x01(\tR\x05modelB\t\n" +
 	"\asubject\"`\n" +
 	"\x11TablesReadRequest\x12\x10\n" +
 	"\x03sql\x18\x01 \x01(\tR\x03sql\x12\x1f\n" +
@@ -11177,13 +11239,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x04took\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04took\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x80\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x97\x01\n" +
 	"\x0eCatalogRequest\x12\x10\n" +
 	"\x03sql\x18\x02 \x01(\tR\x03sql\x12\x1f\n" +
 	"\vsearch_path\x18\x03 \x03(\tR\n" +
 	"searchPath\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12!\n" +
-	"\fdefined_only\x18\x05 \x01(\bR\vdefinedOnly\"U\n" +
+	"\fdefined_only\x18\x05 \x01(\bR\vdefinedOnly\x12\x15\n" +
+	"\x05model\x18\xd7\x03 \x01(\tR\x05model\"U\n" +
 	"\x0fCatalogResponse\x120\n" +
 	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\x12\x10\n" +
 	"\x03sql\x18\x02 \x01(\tR\x03sql\"\x86\x04\n" +
@@ -12247,6 +12310,7 @@ func file_braid_proto_init() {
 	if File_braid_proto != nil {
 		return
 	}
+	file_braid_proto_msgTypes[3].OneofWrappers = []any{}
 	file_braid_proto_msgTypes[5].OneofWrappers = []any{}
 	file_braid_proto_msgTypes[30].OneofWrappers = []any{
 		(*ExplainRequest_Job)(nil),

@@ -142,7 +142,7 @@ func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(
 	case ctx.Err() == nil, job.Statement != "" && errors.Is(context.Cause(ctx), ErrLeaving):
 		return nil, fmt.Errorf("%w; see `braid status %s`: %w", ErrUnknownOutcome, job.Id, err)
 	}
-	switch change, failure := c.Cancel(graceful, job.Id); {
+	switch change, failure := cancelJob(graceful, c.change, job.Id, errors.Is(context.Cause(ctx), ErrAbandoned)); {
 	case failure != nil:
 		return nil, fmt.Errorf("%w; job %s could not be cancelled, so see `braid status %[2]s`: %w", ErrUnknownOutcome, job.Id, failure)
 	case change.Job.State == api.State_FINISHED:
@@ -165,8 +165,18 @@ func (c *Client) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Exp
 
 // Cancel ends a job. A job that has ended already is left as it is.
 func (c *Client) Cancel(ctx context.Context, job string) (*api.Change, error) {
+	return cancelJob(ctx, c.change, job, false)
+}
+
+// ErrAbandoned, as the cause that ends the context of Run, says that whoever wanted the job has gone.
+var ErrAbandoned = fmt.Errorf("%w: %s", context.Canceled, api.Abandoned)
+
+type changeMethod = func(api.BraidClient, context.Context, *api.ChangeRequest) (*api.Change, error)
+
+func cancelJob(ctx context.Context, send func(context.Context, changeMethod, *api.ChangeRequest) (*api.Change, error),
+	job string, abandoned bool) (*api.Change, error) {
 	for {
-		change, err := c.change(ctx, api.BraidClient.Cancel, &api.ChangeRequest{Job: job})
+		change, err := send(ctx, api.BraidClient.Cancel, &api.ChangeRequest{Job: job, Abandoned: abandoned})
 		if err != nil || change.Job.State.Ended() {
 			return change, err
 		}
@@ -186,7 +196,7 @@ func (c *Client) RetryPartial(ctx context.Context, job string) (*api.Change, err
 
 // change aims a request at the job's present attempt, so that a copy of it
 // which a stalled node acts on later can undo nothing.
-func (c *Client) change(ctx context.Context, method func(api.BraidClient, context.Context, *api.ChangeRequest) (*api.Change, error), req *api.ChangeRequest) (*api.Change, error) {
+func (c *Client) change(ctx context.Context, method changeMethod, req *api.ChangeRequest) (*api.Change, error) {
 	now, err := ask(ctx, c, api.BraidClient.GetJob, &api.JobRequest{Job: req.Job})
 	if err != nil {
 		return nil, err

@@ -231,6 +231,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [What slices gained](slices-measured.md): the first runs of whole nights, a lost site and 400 nights, with the targets that they missed
 - [Reads with no job](direct-reads.md): run the query where a part lies, confirm the name meanwhile, and what stays a job
 - [Uploads from a notebook](uploads.md): a transaction's change waits on the node, and is one statement at `COMMIT`
+- [A dbt model is published last](published-last.md): the binder resolves its staged name, and it is copied only when a hook turns out to use it
 - [Translating Spark SQL](spark-translator.md): SQLGlot parses, and a table of functions translates or refuses
 - [A drain's rounds of consensus](drain-rounds.md): from 13 to 6, and a failed seed that they explain
 - [What a process's start costs](process-starts.md): nearly half of the recorded check's CPU time; why its tasks of 40 ms take seconds

@@ -4,6 +4,7 @@ In a transaction each value travels as text. A VARIANT or a UNION with a text me
 The control sends the same statement with autocommit.
 """
 from client_sessions import *
+from trial import duck
 
 ROWS = "INSERT INTO {} VALUES (1, 42, 42), (2, {{'kg': 7}}, 'seven')"
 CHECK = "SELECT id, variant_typeof(v), v.kg::INTEGER, union_tag(u)::VARCHAR, u.n FROM {} ORDER BY id"

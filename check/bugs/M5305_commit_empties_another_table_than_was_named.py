@@ -9,7 +9,7 @@ from client_sessions import *
 
 def play(table, *before_commit):
     run(f"CREATE TABLE {table} AS SELECT range AS id FROM range(3)")
-    with psycopg.connect(autocommit=True) as db, contextlib.suppress(psycopg.Error):
+    with contextlib.suppress(psycopg.Error), psycopg.connect(autocommit=True) as db:
         for sql in f"CREATE TEMP TABLE {table} AS SELECT 7 AS id", "BEGIN", f"DELETE FROM {table}", *before_commit, "COMMIT":
             db.execute(sql)
     return run(f"SELECT count(*) FROM public.{table}")[0][0]

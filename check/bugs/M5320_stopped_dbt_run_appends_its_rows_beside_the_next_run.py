@@ -6,6 +6,7 @@ Once the day is sealed both are carried out, and dbt reports success. The contro
 import signal
 
 from client_sessions import *
+from trial import eventually
 
 MODEL = "{{ config(materialized='incremental', incremental_strategy='append') }} select day, k from scans where day = '{{ var('day') }}'"
 

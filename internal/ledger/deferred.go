@@ -56,6 +56,7 @@ func (s Spec) AsSubmitted() Spec {
 		RequestID: s.RequestID, User: s.User, Name: s.Name, SQL: s.SQL, Statement: s.Statement, Now: s.Now, TimeZone: s.TimeZone,
 		SearchPath: s.SearchPath, Priority: s.Priority, Deadline: s.Deadline, Placement: s.Placement, Limits: s.Limits,
 		AllowPartial: s.AllowPartial, Outstanding: s.Outstanding, Night: s.Night, AnyDates: s.AnyDates, Inputs: d.Inputs, Deferral: &d,
+		Conditions: s.Conditions,
 	}
 }
 

@@ -173,6 +173,14 @@ func (f SourceFinder) OfOutput(ctx context.Context, j Job) (access.Sources, erro
 	return f.find(ctx, func() (Lineage, error) { return f.outputOf(j) })
 }
 
+// OfTarget gives the sources of whoever reads the table that a job writes to. They are unknown once that has left the history.
+func (f SourceFinder) OfTarget(ctx context.Context, j Job) (access.Sources, error) {
+	return f.find(ctx, func() (Lineage, error) {
+		f.needed = nil
+		return f.output(j.Writes.Table)
+	})
+}
+
 // OfQuery gives the sources of a query, from its spec's Tables, Inputs and Uses.
 func (f SourceFinder) OfQuery(ctx context.Context, spec Spec) (access.Sources, error) {
 	return f.find(ctx, func() (Lineage, error) { return f.traceQuery(spec, nil) })

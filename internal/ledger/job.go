@@ -83,6 +83,8 @@ type Spec struct {
 	SourceDigest string `cbor:"286,keyasint,omitempty"`
 	// Values is set if the SQL has values that suit only the types which its tables had at submission.
 	Values *WrittenValues `cbor:"345,keyasint,omitempty"`
+	// Conditions were checked when the job was bound.
+	Conditions Conditions `cbor:"470,keyasint,omitzero"`
 	// Slice is set only in the hidden job that makes a slice, and is its recipe. Such a job has no SQL and no request id.
 	Slice piece.ID `cbor:"170,keyasint,omitzero"`
 	// Lineage is nil in a record of format 6 or less, and in a slice's. Lineages.Of gives every job's.

@@ -200,7 +200,7 @@ func (s Segments) WithSizes(ctx context.Context, definitions []Definition) ([]De
 	definitions = slices.Clone(definitions)
 	for i, d := range definitions {
 		if at, found := slices.BinarySearchFunc(heads, d.Job, func(h logHead, id tabledb.JobID) int { return cmp.Compare(h.table, id) }); found {
-			definitions[i].writes = max(0, heads[at].Order.Sets-1) // the first is the creator's
+			definitions[i].writes = heads[at].writes()
 			definitions[i].Rows, definitions[i].Bytes = heads[at].Rows, heads[at].Bytes
 			definitions[i].Partial = d.Partial || len(heads[at].Partial) > 0
 		}

@@ -1,7 +1,7 @@
 # M5300: Rows that were rolled back to a savepoint are committed.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,12 @@ A statement that failed is committed in part in the same way: after `BEGIN; INSE
 
 ## The fix
 
-None yet. The finder proposed this. Refuse `SAVEPOINT` and `RELEASE` in a failed transaction, as Postgres does, or let each savepoint keep the flag. Only a rollback to before the failure may clear it.
+As in Postgres, a failed transaction refuses `SAVEPOINT` and `RELEASE`, reports the status `E`, and answers `COMMIT` with an error or the tag `ROLLBACK`. So only a rollback to before the failure clears it. Queries still run after a failure.
+
+## What it cost
+
+A client that made savepoints after a failed query must now roll back first, as with Postgres.
 
 ## The test
 
-`check/bugs/M5300_rows_rolled_back_to_a_savepoint_are_committed.py`.
+`check/bugs/M5300_rows_rolled_back_to_a_savepoint_are_committed.py`. Also `TestTransactions/random` in `internal/serve/pgwire` plays seeded scripts against a model, which `TestTheModelOfTransactionsIsPostgress` compares with a real Postgres.

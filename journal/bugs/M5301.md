@@ -1,7 +1,7 @@
 # M5301: A transaction's INSERT puts its values in the wrong columns if the table is replaced before COMMIT.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,12 @@ By reading, a long `COPY` with autocommit goes the same way.
 
 ## The fix
 
-None yet. The finder proposed this. Send the identity of the table that the change was built on, and fail the commit if the name now means another.
+A transaction sends the identity of the table that it was built on, as the API's `expected_table`. The node refuses the statement if the name means another table, and the write that records the job proves that look current. That covers inserts, `COPY`, `DELETE`, `TRUNCATE`, drops and replacements.
+
+## What it cost
+
+Of two transactions that replace one table at once, the later now fails. A job's record has a new field.
 
 ## The test
 
-`check/bugs/M5301_transaction_puts_values_in_the_wrong_columns.py`.
+`check/bugs/M5301_transaction_puts_values_in_the_wrong_columns.py`. Also `TestTransactions/replaced` in `internal/serve/pgwire`.

@@ -1,7 +1,7 @@
 # M5302: COPY loads nothing from a CSV file whose lines end in a carriage return, and succeeds.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ psql's `\copy depots FROM 'depots.csv' (FORMAT csv, HEADER)` of a file with thre
 
 ## The fix
 
-None yet. The finder proposed this. Take the kind of line end from the first line, as Postgres does, or refuse a carriage return that is not in quotes or before a line feed.
+A lone carriage return ends a line if the first line ends so, as in Postgres. Data that mix it with line feeds are refused. So are data that go on after the line `\.`, which were dropped in silence too.
+
+## What it cost
+
+A lone carriage return in a value must be quoted or escaped, as for Postgres.
 
 ## The test
 
-`check/bugs/M5302_copy_of_a_file_with_cr_line_ends_loads_nothing.py`.
+`check/bugs/M5302_copy_of_a_file_with_cr_line_ends_loads_nothing.py`. Also `TestTransactions/copy` in `internal/serve/pgwire`.

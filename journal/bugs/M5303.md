@@ -1,7 +1,7 @@
 # M5303: Inside a transaction, INSERT stores a VARIANT's or a UNION's values as text.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ With autocommit the same statement gives DuckDB's rows. A `JSON[]` that has a JS
 
 ## The fix
 
-None yet. The finder proposed this. Use text only for a list of types for which that is true. For any other, keep the expression, or refuse the statement.
+The query that computes a value's text also casts it back, unless the type is a plain one, and fails if that gives another value (`textOf`). So no list of unsafe types is needed.
+
+## What it cost
+
+Such a value can be inserted only with autocommit.
 
 ## The test
 
-`check/bugs/M5303_transaction_stores_a_variant_as_text.py`.
+`check/bugs/M5303_transaction_stores_a_variant_as_text.py`. Also `TestTransactions/values` in `internal/serve/pgwire`.

@@ -1,7 +1,7 @@
 # M5304: A query that follows a transaction's write reads the old rows if it goes through a macro.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ A transaction inserts a row with a negative weight, and checks itself before it 
 
 ## The fix
 
-None yet. The finder proposed this. Make the check in `askCluster`, which every read of a table passes.
+A query that names no table is checked again once its macros have been written out, and is refused if it then reads one.
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-`check/bugs/M5304_transaction_reads_old_rows_through_a_macro.py`.
+`check/bugs/M5304_transaction_reads_old_rows_through_a_macro.py`. Also `TestTransactions/random` in `internal/serve/pgwire`.

@@ -1,7 +1,7 @@
 # M5305: COMMIT can empty another table than the one that its DELETE named.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ A session has a temporary table `parcels`, beside the shared `public.parcels`. I
 
 ## The fix
 
-None yet. The finder proposed this. Send the statement with the schema that `find` gave it. The fix of M5301 would do too.
+The fix of [M5301](M5301.md) ties the statement to its table. `DISCARD` is also refused in a transaction if the connection has temporary tables, since a held query may read them, and a rollback could not bring them back.
+
+## What it cost
+
+Postgres allows `DISCARD TEMP` there.
 
 ## The test
 
-`check/bugs/M5305_commit_empties_another_table_than_was_named.py`.
+`check/bugs/M5305_commit_empties_another_table_than_was_named.py`. Also `TestTransactions/replaced` in `internal/serve/pgwire`.

@@ -1,7 +1,7 @@
 # M5306: A dbt post-hook deletes every row of a model that has its source's name.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ dbt reports success, and the model is published with no rows. The same model und
 
 ## The fix
 
-None yet. The finder proposed this. Do not rewrite columns. Give the staged table the model's name as an alias wherever it has none, and let the binder resolve them.
+The adapter rewrites no SQL. It sets `braid.model`, and the node's binder has the model's name stand for the staged table, under the model's name as an alias. [The journal](../published-last.md) has the options.
+
+## What it cost
+
+A view that a hook makes is created at once, and stays if the model then fails. The adapter needs nodes of this release.
 
 ## The test
 
-`check/bugs/M5306_dbt_hook_deletes_every_row_of_a_model_named_like_its_source.py`.
+`check/bugs/M5306_dbt_hook_deletes_every_row_of_a_model_named_like_its_source.py`. Also `TestEveryWayToNameTheModel` in the adapter's `tests/test_staging.py`.

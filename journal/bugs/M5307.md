@@ -1,7 +1,7 @@
 # M5307: An incremental dbt model whose post-hook fails keeps its new rows, and dbt retry adds them again.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ If the hook also reads the model, the model has 1, and then 1 and 2. A hook `gra
 
 ## The fix
 
-None yet. The finder proposed this. Let no hook with `transaction: true` fail after the rows are published. A hook that does not read the model can run before the model's statement, with no copy.
+Every post-hook runs before the model changes. An incremental model's new rows are first computed into `NAME__dbt_rows`, and one statement adds them once the hooks have passed. The model is copied only if the node says that a hook uses it. The node checks each grant beforehand, and the adapter sends it again once the model is published. [The journal](../published-last.md) has the options.
+
+## What it cost
+
+With a post-hook, the new rows go to a second site twice. A snapshot with a post-hook is always copied. An outage of five minutes between the publication and its grants still fails a model that has its new rows.
 
 ## The test
 
-`check/bugs/M5307_failed_dbt_hook_leaves_rows_that_a_retry_doubles.py`.
+`check/bugs/M5307_failed_dbt_hook_leaves_rows_that_a_retry_doubles.py`. Also `TestHooksThatLeaveTheModelAlone` in the adapter's `tests/test_staging.py`.

@@ -1,7 +1,7 @@
 # M5308: With sync_all_columns, dbt rounds an incremental model's stored rows to the query's new types.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,7 +20,11 @@ If night 2 gives an integer for a `DOUBLE` and a date for a `TIMESTAMP`, the sto
 
 ## The fix
 
-None yet. The finder proposed this. Put every cast of stored rows through `braid_unchanged`.
+Every cast of stored rows goes through one macro, `braid_cast_stored`, which fails if casting a value back does not give it again.
+
+## What it cost
+
+A model that narrows a column with loss now needs `--full-refresh`.
 
 ## The test
 

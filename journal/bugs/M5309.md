@@ -1,7 +1,7 @@
 # M5309: An incremental dbt model rounds or cuts its new values once their column has become text.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ On night 2 the model's query gives a column as text, and the run succeeds. `'1.0
 
 ## The fix
 
-None yet. The finder proposed this. Compare values and not spellings, by casting the text to the widest type of the stored one's family too. Or fail the model until it casts the column itself.
+A text is now checked for every type, by its value and not its spelling: a number by its significant digits, and a time as an instant (`text_keeps_its_value`).
+
+## What it cost
+
+A list or a struct that a text spells much otherwise than DuckDB does fails the model, until that casts it.
 
 ## The test
 
-`check/bugs/M5309_dbt_rounds_new_values_once_their_column_is_text.py`.
+`check/bugs/M5309_dbt_rounds_new_values_once_their_column_is_text.py`. Also `TestTextForATypedColumn` in the adapter's `tests/test_widening.py`.

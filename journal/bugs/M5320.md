@@ -1,7 +1,7 @@
 # M5320: A dbt run that is stopped while an append model waits adds its rows beside the next run's.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,12 @@ A write outlives its connection, and `add_query` in `adapters/dbt-braid/dbt/adap
 
 ## The fix
 
-None yet. The finder proposed this. Before a model runs, cancel or wait for its own unfinished jobs, which its signature already names. Cancel on SIGTERM too, though that would not cover SIGKILL.
+The adapter sets `braid.cancel_on_disconnect`, so a node cancels a statement whose client has gone, after SIGKILL too. To cancel the last run's jobs at the next start would miss one that finishes in between. If only the connection broke, the adapter's resend finds the job cancelled for that reason, and submits it anew. A node that stops or dies cancels nothing.
+
+## What it cost
+
+A broken connection to a live node starts the job again. If dbt and its node die together, the statement still goes on, as it does if dbt dies while the job publishes.
 
 ## The test
 
-`check/bugs/M5320_stopped_dbt_run_appends_its_rows_beside_the_next_run.py`.
+`check/bugs/M5320_stopped_dbt_run_appends_its_rows_beside_the_next_run.py`. Also `TestAModelThatWaitsForItsNode` in the adapter's `tests/test_contracts.py` has the resend.

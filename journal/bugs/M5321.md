@@ -1,7 +1,7 @@
 # M5321: A Decimal below one is stored in a text column without its leading zero.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ Wrong answer. Plain use. "Drivers often send numbers as strings ... Braid keeps 
 
 ## The fix
 
-None yet. The finder proposed this. Give each such literal at least one digit before the point, where 38 digits allow it.
+A numeric parameter's type has at least one digit before the point, if 38 digits allow it.
+
+## What it cost
+
+`SELECT $1` of 0.25 has the type `DECIMAL(3,2)`, as DuckDB's own literal has.
 
 ## The test
 
-`check/bugs/M5321_decimal_below_one_is_stored_without_its_zero.py`.
+`check/bugs/M5321_decimal_below_one_is_stored_without_its_zero.py`. Also `parameters` in Flight's `testdata/with_adbc.py`.

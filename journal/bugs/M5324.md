@@ -1,7 +1,7 @@
 # M5324: Flight SQL's executemany runs all rows on the same old table if a macro reads it.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. Decide that after macros are expanded, from the tables that the statement reads, as for M5304.
+The rows share a statement only if the cluster, with the macros written out, says that it reads no table.
+
+## What it cost
+
+One more round of the ledger for each `executemany` of an `INSERT`.
 
 ## The test
 
-`check/bugs/M5324_flight_batch_does_not_run_once_for_each_row.py`.
+`check/bugs/M5324_flight_batch_does_not_run_once_for_each_row.py`. Also `parameters` in Flight's `testdata/with_adbc.py`.

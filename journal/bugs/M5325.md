@@ -1,7 +1,7 @@
 # M5325: A Flight SQL parameter loses the nanoseconds of a time of day.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ A `time64[ns]` of 01:02:03.123456789 is stored in a `TIME_NS` column as 01:02:03
 
 ## The fix
 
-None yet. The finder proposed this. Use `TIME_NS` for that unit, or refuse the value as for a duration.
+A time that has nanoseconds is written as a `TIME_NS`, as such a timestamp is.
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-`check/bugs/M5325_flight_parameter_loses_a_times_nanoseconds.py`.
+`check/bugs/M5325_flight_parameter_loses_a_times_nanoseconds.py`. Also `parameters` in Flight's `testdata/with_adbc.py`.

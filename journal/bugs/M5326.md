@@ -1,7 +1,7 @@
 # M5326: dbt reports success for a model that was never written, if a pre-hook sends BEGIN.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ The node now holds a transaction's statement until `COMMIT`. `commit` in `adapte
 
 ## The fix
 
-None yet. The finder proposed this. After each statement, have the adapter look at the connection's transaction status. Commit an open one when dbt commits, or fail the model.
+The adapter commits an open transaction after each list of hooks and after the model's statement. It never resends a statement of a transaction whose earlier ones went with the connection.
+
+## What it cost
+
+A model fails if its node dies inside a hook's transaction.
 
 ## The test
 
-`check/bugs/M5326_dbt_reports_success_for_a_model_that_a_hooks_begin_discards.py`.
+`check/bugs/M5326_dbt_reports_success_for_a_model_that_a_hooks_begin_discards.py`. Also `TestEveryWayToNameTheModel` in the adapter's `tests/test_staging.py` has a post-hook's transaction.

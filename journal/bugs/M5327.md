@@ -1,7 +1,7 @@
 # M5327: dbt publishes rows that break a model's contract.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,7 +20,11 @@ A post-hook sets `gross` to NULL, and that is published. A column that a new con
 
 ## The fix
 
-None yet. The finder proposed this. Check the rows that will be stored. That means the merged row in `UPDATE SET`, the old rows when a column or a constraint is added, and a staged table before its rename.
+A staged model's rows and types are all checked before its rename. An incremental model is staged if its stored rows or types break the contract, or if a merge of some columns could break a check. A stored type becomes the contract's if no value changes.
+
+## What it cost
+
+Each run of an incremental model with constraints reads their columns. One that merges some columns under a check is copied in each run.
 
 ## The test
 

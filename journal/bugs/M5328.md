@@ -1,7 +1,7 @@
 # M5328: A failed dbt model keeps the rows that its pre-hook inserted.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,12 @@ An incremental model has the pre-hook `insert into {{ this }} values (2, 0)`, an
 
 ## The fix
 
-None yet. The finder proposed this. Refuse any pre-hook that writes to its model, or run it on the staged copy.
+Pre-hooks run with the model `frozen`, and the node refuses any statement that would write to it, drop it, rename it or replace it. The adapter's patterns are gone. [The journal](../published-last.md) has the options.
+
+## What it cost
+
+Nothing.
 
 ## The test
 
-`check/bugs/M5328_failed_dbt_model_keeps_its_pre_hooks_insert.py`.
+`check/bugs/M5328_failed_dbt_model_keeps_its_pre_hooks_insert.py`. Also `TestPreHooks` in the adapter's `tests/test_staging.py`.

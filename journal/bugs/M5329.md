@@ -1,7 +1,7 @@
 # M5329: COPY stores other dates and times than Postgres does.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,12 @@ The date `01/02/27` is stored as 0001-02-27, and is 2027-01-02 in Postgres. `202
 
 ## The fix
 
-None yet. The finder proposed this. Refuse a year of under four digits and a zone's abbreviation, as dbt's seeds refuse the latter, and check the places of a list's numbers too.
+`COPY` refuses a date whose year has under four digits, and a zone's abbreviation. The places of a numeric list are checked as a numeric's are.
+
+## What it cost
+
+Such data must be spelled as in ISO 8601.
 
 ## The test
 
-`check/bugs/M5329_copy_stores_other_dates_and_times_than_postgres.py`.
+`check/bugs/M5329_copy_stores_other_dates_and_times_than_postgres.py`. Also `TestTransactions/copy` in `internal/serve/pgwire`.

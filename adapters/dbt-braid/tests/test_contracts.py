@@ -2,11 +2,14 @@
 
 import json
 import os
+import socket
 import subprocess
 import threading
+import time
 
 import pytest
 from dbt.adapters.braid import connections
+from dbt.adapters.factory import get_adapter_by_type
 from dbt.tests.util import run_dbt
 
 CONTRACT = """
@@ -65,3 +68,32 @@ class TestAWaitingModel:
         run_dbt(["run"])
         (job,) = [job for job in map(json.loads, braid("jobs", "--json").splitlines()) if job["table"].endswith(".urgent")]
         assert told.is_set() and job["priority"] == 7 and job["deadline"]
+
+
+class TestAModelThatWaitsForItsNode:
+    @pytest.fixture(scope="class")
+    def models(self):
+        return {"late.sql": "{{ config(materialized='table') }} select sum(kg) as kg from public.unsealed"}
+
+    def test_sends_its_statement_anew_if_the_node_took_it_for_gone(self, project, monkeypatch, tmp_path):
+        (tmp_path / "day=2027-01-04").mkdir()
+        (tmp_path / "day=2027-01-04/0.csv").write_text("kg\n1\n")
+        braid("load", "unsealed", str(tmp_path))
+        braid("declare", "unsealed", "--sites", "a", "--seal-by", "day")
+
+        def states():
+            return [job["state"] for job in map(json.loads, braid("jobs", "--json").splitlines()) if job["table"].endswith(".late")]
+
+        def hang_up_and_seal(_, notice):
+            if "has not sealed" in notice and states() == ["waiting"]:
+                handle = get_adapter_by_type("braid").connections.get_thread_connection().handle
+                with socket.socket(fileno=socket.dup(handle.fileno())) as wire:
+                    wire.shutdown(socket.SHUT_RDWR)
+                deadline = time.monotonic() + 120
+                while states() != ["cancelled"] and time.monotonic() < deadline:
+                    time.sleep(0.1)
+                braid("seal", "unsealed", "day=2027-01-04")
+
+        monkeypatch.setattr(connections.Warnings, "append", hang_up_and_seal)
+        run_dbt(["run"])
+        assert sorted(states()) == ["cancelled", "finished"]

@@ -1,15 +1,18 @@
 """Post-hooks run on a staged table, while everyone else has the model's old rows."""
 
+import json
+import os
+import subprocess
+from typing import ClassVar
+
 import pytest
-from dbt.adapters.base import BaseRelation
-from dbt.adapters.braid.redirect import Redirect
+from dbt.adapters.braid.hooks import statements
 from dbt.tests.util import run_dbt
 
-# The first hook mends what the last would reject, if k is positive. The view stands for another reader, whom nothing redirects.
+# The first hook mends what the last would reject, if k is positive.
 HOOKS = """post_hook=[
   "{% if this.name != 'shown' %} update {{ this }} set n = {{ this.name }}.k * 10 {% endif %}",
   "create or replace view {{ this.schema }}.{{ this.name }}_read as select k from {{ this }}; grant select on {{ this }} to public",
-  "{% if var('k') != 1 %} create or replace table {{ this.schema }}.{{ this.name }}_seen as from {{ this.schema }}.{{ this.name }}_read {% endif %}",
   "{% if execute %}{{ 'select 1 / typo' if adapter.get_columns_in_relation(this) | length < 2 }}{% endif %} select error('rejected') from {{ this }} where n < 0",
 ]"""
 ROW = "select {{ var('k') }} as k, -1 as n"
@@ -31,15 +34,20 @@ class TestHooksThatCheck:
     def snapshots(self):
         return {"history.sql": SNAPSHOT}
 
-    def test_rejected_rows_never_have_the_models_name(self, project):
+    def test_rejected_rows_never_have_the_models_name(self, project, others):
+        names = ("whole", "shown", "growing", "history")
+
         def rows(column, suffix=""):
-            names = ("whole", "shown", "growing", "history")
             return [[k for (k,) in project.run_sql(f"select {column} from {project.test_schema}.{name}{suffix} order by 1", fetch="all")] for name in names]
 
         run_dbt(["build", "--vars", "k: 1"])
+        for name in names:  # it looks while the hooks run
+            table = f"{project.test_schema}.{name}"
+            others[f'''select error('rejected') from "braid"."{project.test_schema}"."{name}"'''] = f"create or replace table {table}_seen as from {table}_read"
         failures = run_dbt(["build", "--vars", "k: -1"], expect_pass=False)
         assert ["rejected" in failure.message for failure in failures] == [True] * 4
         assert rows("k", "_seen") == rows("k") == [[1]] * 4
+        others.clear()
         # This is what a run leaves if it is killed during its hooks.
         project.run_sql(f"create view {project.test_schema}.whole__dbt_staged as select -5 as k")
         run_dbt(["build", "--vars", "k: 2"])
@@ -50,29 +58,100 @@ class TestHooksThatCheck:
 class TestAWriteByOthers:
     @pytest.fixture(scope="class")
     def models(self):
-        return {"growing.sql": "{{ config(materialized='incremental', post_hook='{{ meanwhile() }}') }} select 1 as k"}
+        return {"growing.sql": "{{ config(materialized='incremental', post_hook=['from {{ this }}', 'select 42']) }} select 1 as k"}
+
+    def test_is_not_lost_to_the_staged_copy(self, project, others):
+        run_dbt(["run"])
+        for k, moment in (7, "select 42"), (8, "rename to"):
+            others.clear()
+            others[moment] = f"insert into {project.test_schema}.growing values ({k})"
+            assert "others have written" in run_dbt(["run"], expect_pass=False)[0].message
+        assert keys(project, "growing") == [1, 7, 8]
+
+
+def incremental(settings, query="select {{ var('k') }} as k"):
+    return "{{ config(materialized='incremental', " + settings + ") }} " + query
+
+
+def keys(project, table):
+    return [k for (k,) in project.run_sql(f"select k from {project.test_schema}.{table} order by k", fetch="all")]
+
+
+def statements_on(table):
+    listed = subprocess.check_output([os.environ["BRAID"], "jobs", "--json", "--limit", "0"], text=True)
+    return [job for job in map(json.loads, listed.splitlines()) if job.get("table") == table]
+
+
+class TestEveryWayToNameTheModel:
+    """Each hook deletes the new row, which it can find only in the staged table."""
+
+    WAYS: ClassVar = {
+        "qualified": "delete from {{ this }} where {{ this }}.k = 2",
+        "on_the_path": "set search_path = {{ this.schema }}; delete from on_the_path where on_the_path.k = 2",
+        "after_a_comma": "set search_path = {{ this.schema }}; delete from {{ this }} t using range(1), after_a_comma u where t.k = u.k and u.k = 2",
+        "by_a_view": "create or replace view {{ this.schema }}.v as from {{ this }}; delete from {{ this }} where k = (select max(k) from {{ this.schema }}.v where k > 1)",
+        "by_a_macro": "create or replace macro {{ this.schema }}.m() as (select max(k) from {{ this }} where k > 1); delete from {{ this }} where k = {{ this.schema }}.m()",
+        "shadowed": "delete from {{ this }} where k in (select shadowed.k from (select 2 as k) shadowed)",
+        "in_a_transaction": "begin; delete from {{ this }}; insert into {{ this }} values (1)",
+    }
 
     @pytest.fixture(scope="class")
-    def macros(self):
-        """A name without its schema is not redirected."""
-        return {"meanwhile.sql": """{% macro meanwhile() %}
-            {% if is_incremental() %} set search_path = {{ this.schema }}; insert into growing values (7) {% endif %}
-        {% endmacro %}"""}
+    def models(self):
+        return {f"{name}.sql": incremental(f'post_hook="{hook}"') for name, hook in self.WAYS.items()}
 
-    def test_is_not_lost_to_the_staged_copy(self, project):
-        run_dbt(["run"])
-        assert "others have written" in run_dbt(["run"], expect_pass=False)[0].message
-        assert project.run_sql(f"select k from {project.test_schema}.growing order by k", fetch="all") == [(1,), (7,)]
+    def test_finds_the_new_rows(self, project):
+        for k in 1, 2:
+            run_dbt(["run", "--vars", f"k: {k}"])
+        assert {name: keys(project, name) for name in self.WAYS} == {name: [1] for name in self.WAYS}
 
 
-@pytest.mark.parametrize("written, sent", [
-    ('delete from "braid"."public"."T" where t.k < 0', 'delete from S where "s".k < 0'),
-    ("select t.*, 'public.t' from t -- from t", """select "s".*, 'public.t' from S -- from t"""),
-    ("select t.k from public.t as t, other.t", "select t.k from S as t, other.t"),
-    ("with t as (from public.t) select t.k from t", "with t as (from S) select t.k from t"),
-    ("select t.k from u t join public.t2 on true", "select t.k from u t join public.t2 on true"),
-    ("grant select on public.t to ada; show grants on public.t;", " show grants on public.t"),
-])  # fmt: skip
-def test_only_the_models_own_name_is_redirected(written, sent):
-    model, staged = (BaseRelation.create("braid", "public", name) for name in ("t", "s"))
-    assert Redirect(model, staged).apply(written) == sent.replace("S", str(staged))
+class TestHooksThatLeaveTheModelAlone:
+    @pytest.fixture(scope="class")
+    def models(self):
+        hooks = """post_hook=["insert into {{ this.schema }}.log values (1)", "delete from {{ this.schema }}.inbox", "grant select on {{ this }} to {{ var('reader', 'public') }}"]"""
+        return {"taken.sql": incremental("unique_key='k', " + hooks, "select k from {{ this.schema }}.inbox")}
+
+    def test_run_after_its_query_and_before_it_changes(self, project):
+        def night(rows, *more, **options):
+            project.run_sql(f"create or replace table {project.test_schema}.inbox as select unnest({rows}) as k")
+            return run_dbt(["run", *more], **options)
+
+        project.run_sql(f"create table {project.test_schema}.log (k integer)")
+        night([1])
+        staged = statements_on(f"{project.test_schema}.taken__dbt_staged")
+        night([2])
+        assert keys(project, "taken") == [1, 2] and keys(project, "inbox") == []
+        assert staged and statements_on(f"{project.test_schema}.taken__dbt_staged") == staged, "the model has been copied"
+
+        assert "nobody" in night([3], "--vars", "reader: nobody", expect_pass=False)[0].message
+        assert keys(project, "taken") == [1, 2]
+        night("['3', '3.5']", expect_pass=False)
+        assert keys(project, "taken") == [1, 2] and keys(project, "inbox") == ["3", "3.5"]
+        project.run_sql(f"drop table {project.test_schema}.log")
+        night([3], expect_pass=False)
+        assert keys(project, "taken") == [1, 2]
+        assert project.run_sql("select table_name from information_schema.tables where starts_with(table_name, 'taken__')", fetch="all") == []
+
+
+class TestPreHooks:
+    CHANGES: ClassVar = {
+        "inserts": "insert into {{ this }} values (7)",
+        "renames": "alter table {{ this }} rename to renamed",
+        "by_a_query": "{% do run_query('truncate ' ~ this) %}",
+        "on_the_path": "set search_path = {{ this.schema }}; delete from on_the_path",
+    }
+
+    @pytest.fixture(scope="class")
+    def models(self):
+        hooks = self.CHANGES | {"reads": "select count(*) from {{ this }}"}
+        return {f"{name}.sql": incremental('pre_hook="{% if is_incremental() %}' + hook + '{% endif %}"') for name, hook in hooks.items()}
+
+    def test_may_only_read_the_model(self, project):
+        run_dbt(["run", "--vars", "k: 1"])
+        results = run_dbt(["run", "--vars", "k: 2"], expect_pass=False)
+        assert {result.node.name for result in results if "a pre-hook may not change" in str(result.message)} == set(self.CHANGES)
+        assert [keys(project, name) for name in self.CHANGES] == [[1]] * len(self.CHANGES) and keys(project, "reads") == [1, 2]
+
+
+def test_a_hook_is_split_only_between_statements():
+    assert statements("""a ';' "b;" $x$;$x$ -- ;\n; /* ; */ ; c;""") == ["""a ';' "b;" $x$;$x$ -- ;\n""", " c"]

@@ -8,6 +8,8 @@ package ddl
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"strings"
 
 	"braid/internal/base/sqltext"
@@ -38,6 +40,15 @@ const Temporary = "pg_temp"
 
 // IsTemporary reports whether a schema is some connection's own.
 func IsTemporary(schema string) bool { return strings.HasPrefix(sqltext.Fold(schema), Temporary+"_") }
+
+// OwnerMark ends the name of a user's temporary schemas. So the name says whose a table was, even in the history of jobs.
+func OwnerMark(user string) string { return fmt.Sprintf("_%.8x", sha256.Sum256([]byte(user))) }
+
+// IsOthersTemporary reports whether a Key's String names something in a temporary schema that is not the user's.
+func IsOthersTemporary(name, user string) bool {
+	schema, _, inSchema := strings.Cut(name, ".")
+	return inSchema && IsTemporary(schema) && !strings.HasSuffix(sqltext.Fold(schema), OwnerMark(user))
+}
 
 // A Key is what a definition is found by. Its names are folded to lower case, and
 // a schema's own key has no Name. Macros have a set of names to themselves, and environments are keyed as macros of no schema.

@@ -97,8 +97,15 @@ func (w walk) behind(from Source) *Denial {
 	return nil
 }
 
+// dbtMark follows a model's name in those of the tables and views that dbt builds it from. They are as closed as the model is.
+const dbtMark = "__dbt_"
+
 func (w walk) check(source Source) *Denial {
-	for _, name := range w.namesOf(source) {
+	names := w.namesOf(source)
+	if model, _, isCopy := strings.Cut(source.Name, dbtMark); isCopy {
+		names = append(names, model)
+	}
+	for _, name := range names {
 		if !w.Of(name).Allows(w.user) {
 			return &Denial{User: w.user, Name: name}
 		}

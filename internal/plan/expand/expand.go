@@ -45,6 +45,8 @@ type Request struct {
 	Loaded []string
 	// Parameters is set if the query is a macro's, in which these are not columns.
 	Parameters []ddl.Parameter
+	// Model may give one name another meaning, also in views and macros.
+	Model ddl.Model
 }
 
 // A Result holds if none of the Asked keys has a definition, other than the Known.
@@ -144,7 +146,7 @@ func refuse(format string, args ...any) error {
 func (e *expander) find(kind ddl.Kind, schemas []string, name string) (_ ddl.Definition, found bool) {
 	pastPublic := false
 	for _, schema := range schemas {
-		key := ddl.KeyOf(kind, schema, name)
+		key := e.Model.Resolve(ddl.KeyOf(kind, schema, name))
 		e.asked[key] = true
 		if d, found := e.known[key]; found {
 			if pastPublic {
@@ -292,7 +294,7 @@ func (e *expander) resolve(ref syntax.Node, s scope) (ddl.Key, bool) {
 	if d, found := e.find(ddl.Table, schemas, name); found {
 		return d.Key(), true
 	}
-	return ddl.KeyOf(ddl.Table, schemas[len(schemas)-1], name), true
+	return e.Model.Resolve(ddl.KeyOf(ddl.Table, schemas[len(schemas)-1], name)), true
 }
 
 func (e *expander) table(ref syntax.Node, s scope) error {
@@ -300,6 +302,8 @@ func (e *expander) table(ref syntax.Node, s scope) error {
 	switch d, defined := e.known[key]; {
 	case !ok:
 		return nil
+	case e.Model.Is(key, ddl.Hidden):
+		return refuse("%v", e.Model.Refusal())
 	case d.Kind == ddl.View:
 		return e.view(ref, d, s)
 	case !defined && syntax.NamesRejects(ref):
@@ -311,7 +315,7 @@ func (e *expander) table(ref syntax.Node, s scope) error {
 		return refuse("one query cannot read both %s and %q, whose names look alike; copy one under another name", key, key)
 	}
 	e.read[key.String()] = key
-	if key.Schema != ddl.Public {
+	if key.Schema != ddl.Public || key.Name != syntax.Fold(ref.Text("table_name")) { // the latter is a staged model
 		syntax.Redirect(ref, key.String())
 	} else if !s.inView && syntax.Fold(ref.Text("schema_name")) != ddl.Database {
 		return nil
@@ -383,12 +387,13 @@ func (e *expander) column(n syntax.Node, s scope) error {
 	if len(path) < skip+2 {
 		return nil
 	}
-	key := ddl.KeyOf(ddl.Table, path[skip-1], path[skip])
-	switch items := s.from[key.Name]; {
-	case !slices.Contains(items, key) || key.Schema == ddl.Public && e.known[key].Kind != ddl.View:
+	written := ddl.KeyOf(ddl.Table, path[skip-1], path[skip])
+	key := e.Model.Resolve(written)
+	switch items := s.from[written.Name]; {
+	case !slices.Contains(items, key) || key == written && key.Schema == ddl.Public && e.known[key].Kind != ddl.View:
 		return nil
 	case len(items) > 1:
-		return refuse("%s is read beside something else named %s; give each an alias, and write %s with that", key, key.Name, strings.Join(path, "."))
+		return refuse("%s is read beside something else named %s; give each an alias, and write %s with that", written, written.Name, strings.Join(path, "."))
 	}
 	n["column_names"], e.changed = n.List("column_names")[skip:], true
 	return nil

@@ -14,7 +14,7 @@ import (
 
 // A Clearance says what one user may see, by the grants as they were when it was made. It is for one request.
 //
-// Each of its checks gives nil, ErrForbidden with the reason, or the ledger's error. None reads the ledger for a user who may read every name.
+// Each of its checks gives nil, ErrForbidden with the reason, or the ledger's error. None reads the ledger for an administrator.
 type Clearance struct {
 	User    User
 	policy  access.Policy
@@ -29,7 +29,6 @@ func ClearanceOf(ctx context.Context, from *ledger.Ledger) *Clearance {
 	c := &Clearance{User: From(ctx), sources: ledger.NewSourceFinder(from)}
 	if c.refusal, c.unlimited = c.User.Need(Read), c.User.May(Administer); c.refusal == nil && !c.unlimited {
 		c.policy, c.refusal = ledger.ReadGrants(ctx, from)
-		c.unlimited = c.refusal == nil && c.policy.FirstClosed(c.User.Name) == ""
 	}
 	return c
 }
@@ -57,6 +56,11 @@ func Demand(ctx context.Context, l *ledger.Ledger, check func(context.Context, *
 // Unlimited reports whether every check will pass.
 func (c *Clearance) Unlimited() bool { return c.unlimited }
 
+// HasEveryGrant reports whether no name has been closed to the user.
+func (c *Clearance) HasEveryGrant() bool {
+	return c.refusal == nil && c.policy.FirstClosed(c.User.Name) == ""
+}
+
 // Remember spares later checks from reading these jobs.
 func (c *Clearance) Remember(jobs []ledger.Job) { c.sources.Remember(jobs) }
 
@@ -67,6 +71,12 @@ func (c *Clearance) check(find func() (access.Sources, error)) error {
 	sources, err := find()
 	if err != nil {
 		return err
+	}
+	// Only what is read directly counts, since rows that the owner has copied to another table are as open as that is.
+	for _, name := range sources.Reads {
+		if ddl.IsOthersTemporary(name, c.User.Name) {
+			return fmt.Errorf("%w: %s is another user's temporary table or view", ErrForbidden, name)
+		}
 	}
 	if denial := c.policy.Check(c.User.Name, sources); denial != nil {
 		return fmt.Errorf("%w: %w", ErrForbidden, denial)
@@ -107,6 +117,11 @@ func (c *Clearance) Details(ctx context.Context, id tabledb.JobID) error {
 			return access.Sources{}, nil
 		}
 		sources, err := c.sources.OfOutput(ctx, j)
+		if j.Writes != nil && err == nil { // its SQL may have rows of the table
+			var target access.Sources
+			target, err = c.sources.OfTarget(ctx, j)
+			sources = sources.And(target)
+		}
 		if _, isTable := j.TableKey(); isTable || j.Name != "" {
 			sources = sources.Unopened()
 		}

@@ -139,14 +139,14 @@ const hasRun = "\x00"
 
 // GetFlightInfoStatement gives no schema, so a client takes that from the rows.
 func (s *server) GetFlightInfoStatement(ctx context.Context, query flightsql.StatementQuery, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
-	return s.flightOf(ctx, query.GetQuery(), about)
+	return s.flightOf(ctx, query.GetQuery(), "", about)
 }
 
-func (s *server) flightOf(ctx context.Context, handle string, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
+func (s *server) flightOf(ctx context.Context, handle, once string, about *flight.FlightDescriptor) (*flight.FlightInfo, error) {
 	if strings.HasPrefix(handle, hasRun) {
 		return nil, status.Error(codes.InvalidArgument, "the SQL begins with a zero byte")
 	} else if !isQuery(handle) {
-		job, err := s.carryOut(ctx, handle)
+		job, err := s.carryOut(ctx, handle, once)
 		if err != nil {
 			return nil, err
 		}
@@ -182,6 +182,6 @@ func (s *server) update(ctx context.Context, sql string) (int64, error) {
 	if isQuery(sql) {
 		return 0, invalid("an update must change a table or a definition; run this as a query, which JDBC can only once its tables have been loaded")
 	}
-	job, err := s.carryOut(ctx, sql)
+	job, err := s.carryOut(ctx, sql, "")
 	return job.GetRows(), err
 }

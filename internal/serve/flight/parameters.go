@@ -56,6 +56,8 @@ func literal(values arrow.Array, i int, room *int) (sql string, err error) {
 	}()
 	if values.DataType().ID() == arrow.NULL || values.IsNull(i) {
 		return "NULL", nil
+	} else if v, is := values.(*array.Time64); is && v.DataType().(*arrow.Time64Type).Unit == arrow.Nanosecond && v.Value(i)%1000 != 0 {
+		return sqltext.Quote(v.ValueStr(i)) + "::TIME_NS", nil
 	} else if typ := castTypes[values.DataType().ID()]; typ != "" {
 		return sqltext.Quote(values.ValueStr(i)) + "::" + typ, nil
 	}

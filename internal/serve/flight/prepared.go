@@ -6,6 +6,7 @@ package flight
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -40,6 +41,8 @@ type handle struct {
 	SQL        string
 	Parameters int
 	Values     []string
+	// Once is the request id of a write with these Values. For a batch with no rows, ADBC sends no values, but runs its last handle.
+	Once string
 }
 
 func invalid(format string, args ...any) error {
@@ -203,6 +206,7 @@ func (*server) DoPutPreparedStatementQuery(_ context.Context, query flightsql.Pr
 		return nil, err
 	}
 	rows := 0
+	h.Values, h.Once = nil, api.DrawnRequestID+rand.Text()
 	err = eachRow(in, func(values []string) error {
 		if h.Values, rows = values, rows+1; rows > 1 {
 			return invalid("a query takes one row of values at a time")
@@ -224,7 +228,7 @@ func (s *server) GetFlightInfoPreparedStatement(ctx context.Context, query fligh
 	if err != nil {
 		return nil, err
 	}
-	return s.flightOf(ctx, sql, about)
+	return s.flightOf(ctx, sql, h.Once, about)
 }
 
 // DoPutPreparedStatementUpdate runs the statement for each row of values. The rows of an INSERT ... VALUES share as few jobs as they fit in.
@@ -236,6 +240,9 @@ func (s *server) DoPutPreparedStatementUpdate(ctx context.Context, update flight
 		return s.update(ctx, h.SQL)
 	}
 	head, repeated := splitValues(h.SQL)
+	if head != "" && s.mayReadTables(ctx, h.SQL) { // a row would miss those before it
+		head, repeated = "", h.SQL
+	}
 	var waiting []string
 	size, done := len(head), 0
 	run := func() error {
@@ -263,6 +270,16 @@ func (s *server) DoPutPreparedStatementUpdate(ctx context.Context, update flight
 	return changed, err
 }
 
+// mayReadTables looks at a statement once its views and macros have been written out.
+func (s *server) mayReadTables(ctx context.Context, sql string) bool {
+	var q catalog.Query
+	err := s.asCaller(ctx, sql, func(c *client.Client, req *api.SubmitRequest) (err error) {
+		q, err = pgwire.WithRelations(ctx, c, catalog.Query{SQL: sql, SearchPath: req.SearchPath}, catalog.Tables, true)
+		return err
+	})
+	return err != nil || len(q.Relations) > 0
+}
+
 // splitValues cuts a plain INSERT before its list of rows, if those have all its parameters. Of other SQL, the head is empty.
 func splitValues(sql string) (head, rows string) {
 	statements, rest := sqltext.Split(sql)
@@ -279,7 +296,7 @@ func splitValues(sql string) (head, rows string) {
 			head, rows = sql[:offset], sql[offset:]
 		}
 	}
-	if head == "" || statement.Write.With != "" || strings.Contains(sqltext.Fold(rows), "from") { // a row that reads the table would miss those before it
+	if head == "" || sqltext.OneLine(statement.Write.With) != "" {
 		return "", sql
 	}
 	return head, rows

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/flight"
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,7 @@ import (
 	"braid/internal/base/ddl"
 	"braid/internal/base/pki"
 	"braid/internal/kernel"
+	"braid/internal/ledger"
 	"braid/internal/serve/auth"
 	"braid/internal/serve/budget"
 )
@@ -87,9 +89,17 @@ func isQuery(sql string) bool {
 	return statement == nil && err == nil
 }
 
-// carryOut runs a statement that is no query.
-func (s *server) carryOut(ctx context.Context, sql string) (job *api.Job, err error) {
+// carryOut runs a statement that is no query. Once, unless it is empty, is a request id that must not have been used.
+func (s *server) carryOut(ctx context.Context, sql, once string) (job *api.Job, err error) {
 	err = s.asCaller(ctx, sql, func(c *client.Client, req *api.SubmitRequest) error {
+		if req.RequestId = once; once != "" {
+			earlier := ledger.IDOf(auth.From(ctx).Name, once)
+			if _, err := c.Status(ctx, string(earlier)); err == nil {
+				return invalid("no new values were given, and the last ones have been run as job %s", earlier)
+			} else if connect.CodeOf(err) != connect.CodeNotFound {
+				return err
+			}
+		}
 		job, err = finishJob(ctx, c, req)
 		return err
 	})

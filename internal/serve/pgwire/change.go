@@ -7,9 +7,13 @@ package pgwire
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"hash"
 	"slices"
 	"strings"
+
+	"connectrpc.com/connect"
 
 	"braid/api"
 	"braid/client"
@@ -29,13 +33,18 @@ type change struct {
 	closed bool
 	// defined has the SQL tables, views and schemas as of the first statement.
 	defined []*api.Relation
-	// zone and path are the settings by which its statements are read, though they run later.
-	zone, path string
+	// read has the settings by which its statements are read, though they run later.
+	read settings
+	// sent sums up what the client has sent. A resend is known by that, since its first try may have changed what else is built from it.
+	sent hash.Hash
 
 	// table is the one that it creates or fills. Dropped is one that it drops, which the table must then replace.
-	table, dropped               *catalog.Relation
+	// Written is the one that a closed INSERT adds to.
+	table, dropped, written      *catalog.Relation
 	creates, replaces, truncates bool
 	partitionedBy                []string
+	// passed is the last name that refuseLoaded has let through.
+	passed string
 	// queries give the table some of its rows, with all its columns.
 	queries []string
 	rows    upload
@@ -77,13 +86,13 @@ func isAppend(statement *ddl.Statement) bool {
 
 // isRows is false for values that read a table.
 func isRows(statement *ddl.Statement) bool {
-	if !isAppend(statement) || statement.Write.With != "" || len(statement.Write.Values) == 0 {
+	if !isAppend(statement) || sqltext.OneLine(statement.Write.With) != "" || len(statement.Write.Values) == 0 {
 		return false
 	}
 	for _, row := range statement.Write.Values {
 		for _, value := range row {
 			for _, word := range sqltext.Words(value) {
-				if sqltext.SameName(word, "from") {
+				if sqltext.SameName(word, "from") || sqltext.SameName(word, "table") {
 					return false
 				}
 			}
@@ -91,6 +100,9 @@ func isRows(statement *ddl.Statement) bool {
 	}
 	return true
 }
+
+// readingSettings decide what a statement means.
+var readingSettings = []string{zoneSetting, "search_path", modelSetting}
 
 // nextChange gives the transaction's change for one more statement. Outside a transaction it gives a new one.
 func (t *transaction) nextChange(ctx context.Context, cluster *client.Client, now settings) (*change, error) {
@@ -100,11 +112,11 @@ func (t *transaction) nextChange(ctx context.Context, cluster *client.Client, no
 		if err != nil {
 			return nil, err
 		}
-		if c = (&change{defined: defined.Relations, zone: now[zoneSetting], path: now["search_path"]}); t != nil {
+		if c = (&change{defined: defined.Relations, read: now, sent: sha256.New()}); t != nil {
 			t.change = c
 		}
 	}
-	if c.steps++; c.zone != now[zoneSetting] || c.path != now["search_path"] {
+	if c.steps++; slices.ContainsFunc(readingSettings, func(name string) bool { return c.read[name] != now[name] }) {
 		return nil, errorf(inTransaction, "a transaction's changes must have one time zone and one search path; set those first")
 	}
 	return c, nil
@@ -112,24 +124,26 @@ func (t *transaction) nextChange(ctx context.Context, cluster *client.Client, no
 
 // addRows has a function add rows to the table of an INSERT. Places says which of its columns their values are for.
 func (st step) addRows(ctx context.Context, s *session, add func(c *change, places []int) error) (count int, err error) {
-	if err := st.admit(ctx, s); err != nil {
-		return 0, err
+	var c *change
+	var places []int
+	if err = st.admit(ctx, s); err == nil {
+		c, err = s.transaction.nextChange(ctx, s.client, s.settings)
 	}
-	c, err := s.transaction.nextChange(ctx, s.client, s.settings)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		fmt.Fprintf(c.sent, "%q %q %q %q", st.Schema, st.Name, st.Write.Into.Names, st.Write.Values)
+		places, err = c.fill(ctx, s, st.Statement)
 	}
-	places, err := c.fill(s, st.Statement)
+	if err == nil {
+		count, c.alone, c.rows.columns = c.rows.count, nil, c.table.Columns
+		err = add(c, places)
+		count = c.rows.count - count
+	}
 	if err != nil {
 		return 0, unlessSentBefore(ctx, s, err)
-	}
-	before := c.rows.count
-	if c.alone, c.rows.columns = nil, c.table.Columns; s.transaction != nil {
-		err = add(c, places)
-	} else if err = add(c, places); err == nil {
+	} else if s.transaction == nil {
 		err = c.commit(ctx, s)
 	}
-	return c.rows.count - before, err
+	return count, err
 }
 
 // hold adds any other statement to the transaction. The tag of a write has no count, since that is not known yet.
@@ -148,24 +162,27 @@ func (st step) hold(ctx context.Context, s *session) (*result, error) {
 	}
 	switch isTable := st.Kind == ddl.Table && st.Access == nil; {
 	case isTable && st.Verb == ddl.Drop:
-		err = c.drop(s, st.Statement)
+		err = c.drop(ctx, s, st.Statement)
 	case isTable && st.Verb == ddl.Create:
 		err = c.create(ctx, s, st.Statement)
 	case empties && c.steps == 1:
-		_, err = c.fill(s, st.Statement)
+		_, err = c.fill(ctx, s, st.Statement)
 		c.truncates = true
 	case c.steps == 1:
-		c.closed = true
+		if c.closed = true; st.Write != nil {
+			c.written, err = c.find(ctx, s, st.Statement)
+		}
 	case isTable && st.Verb == ddl.Alter:
-		err = c.rename(s, st.Statement)
+		err = c.rename(ctx, s, st.Statement)
 	case isAppend(st.Statement) && st.Write.Source != "":
 		err = c.insert(ctx, s, st.Statement)
 	default:
 		err = refuseSecond(st.Statement)
 	}
 	if err != nil {
-		return nil, unlessSentBefore(ctx, s, err)
+		return nil, err
 	}
+	fmt.Fprintf(c.sent, "%q", sqltext.OneLine(st.sent.sql))
 	if c.alone = nil; c.steps == 1 {
 		c.alone = &st
 	}
@@ -186,19 +203,30 @@ func (c *change) at(key ddl.Key) *catalog.Relation {
 	} else if c.dropped != nil && keyOf(c.dropped) == key {
 		return nil
 	}
+	if r := c.before(key); r != nil {
+		return &catalog.Relation{Schema: r.Schema, Name: r.Name, Kind: cmp.Or(kinds[r.Kind], catalog.Table), Columns: api.Columns(r.Columns)}
+	}
+	return nil
+}
+
+// before gives what a name stood for when the change began, or nil.
+func (c *change) before(key ddl.Key) *api.Relation {
 	for _, r := range c.defined {
 		if r.Kind != api.Relation_MACRO && ddl.KeyOf(ddl.Table, r.Schema, r.Name) == key {
-			return &catalog.Relation{Schema: r.Schema, Name: r.Name, Kind: cmp.Or(kinds[r.Kind], catalog.Table), Columns: api.Columns(r.Columns)}
+			return r
 		}
 	}
 	return nil
 }
 
 // find gives the table that a statement names.
-func (c *change) find(s *session, statement *ddl.Statement) (*catalog.Relation, error) {
-	for _, schema := range s.temporary.schemasFor(statement, s.temporary.before(s.settings)) {
-		if found := c.at(ddl.KeyOf(ddl.Table, schema, statement.Name)); found != nil && found.Kind != catalog.Table {
+func (c *change) find(ctx context.Context, s *session, statement *ddl.Statement) (*catalog.Relation, error) {
+	schemas := s.temporary.schemasFor(statement, s.temporary.before(s.settings))
+	for i, schema := range schemas {
+		if found := c.at(c.read.model().Resolve(ddl.KeyOf(ddl.Table, schema, statement.Name))); found != nil && found.Kind != catalog.Table {
 			return nil, errorf(badQuery, "%s: %s is a view", statement.Tag(), keyOf(found))
+		} else if found != nil && slices.Contains(schemas[:i], ddl.Public) {
+			return found, c.refuseLoaded(ctx, s.client, statement.Name)
 		} else if found != nil {
 			return found, nil
 		}
@@ -206,9 +234,24 @@ func (c *change) find(s *session, statement *ddl.Statement) (*catalog.Relation, 
 	return nil, errorf(noTable, "there is no SQL table %s that you may read. SQL cannot change a loaded table or a job's output; see `braid load` and `braid drop`", statement.Name)
 }
 
+// refuseLoaded is for a name that was found after the schema public, which also has the loaded tables and the jobs' outputs.
+func (c *change) refuseLoaded(ctx context.Context, cluster *client.Client, name string) error {
+	if c.dropped != nil && keyOf(c.dropped) == ddl.KeyOf(ddl.Table, ddl.Public, name) || c.passed == name {
+		return nil
+	}
+	_, err := cluster.Catalog(ctx, &api.CatalogRequest{Sql: "FROM public." + sqltext.Name(name)})
+	if err == nil {
+		return errorf(badQuery, "%s is a loaded table or a job's output, which SQL cannot change; write the other table's schema", name)
+	} else if errorResponse(err).Code != noTable {
+		return err
+	}
+	c.passed = name
+	return nil
+}
+
 // fill makes a write's table the change's, and gives the places of the columns that it names.
-func (c *change) fill(s *session, write *ddl.Statement) (places []int, _ error) {
-	found, err := c.find(s, write)
+func (c *change) fill(ctx context.Context, s *session, write *ddl.Statement) (places []int, _ error) {
+	found, err := c.find(ctx, s, write)
 	if err != nil {
 		return nil, err
 	} else if found != c.table && (c.table != nil || c.dropped != nil || c.closed) {
@@ -232,8 +275,8 @@ func placesOfColumns(table *catalog.Relation, names []string) (places []int, _ e
 	return places, nil
 }
 
-func (c *change) drop(s *session, statement *ddl.Statement) error {
-	found, err := c.find(s, statement)
+func (c *change) drop(ctx context.Context, s *session, statement *ddl.Statement) error {
+	found, err := c.find(ctx, s, statement)
 	switch {
 	case c.closed:
 		return refuseSecond(statement)
@@ -258,6 +301,9 @@ func (c *change) create(ctx context.Context, s *session, statement *ddl.Statemen
 		return errorf(noSchema, "there is no schema %s; make it with CREATE SCHEMA", statement.Schema)
 	}
 	table := &catalog.Relation{Schema: ddl.KeyOf(ddl.Schema, schemas[home], "").Schema, Name: statement.Name, Kind: catalog.Table, Owner: s.user}
+	if c.read.model().Is(keyOf(table), ddl.Staged) {
+		table.Name += ddl.StagedSuffix
+	}
 	old := c.at(keyOf(table))
 	switch {
 	case c.table != nil || c.closed || c.dropped != nil && keyOf(c.dropped) != keyOf(table):
@@ -279,14 +325,21 @@ func (c *change) create(ctx context.Context, s *session, statement *ddl.Statemen
 }
 
 // rename is for a table that was built under another name, to take the place of one that is then dropped.
-func (c *change) rename(s *session, statement *ddl.Statement) error {
-	found, err := c.find(s, statement)
+func (c *change) rename(ctx context.Context, s *session, statement *ddl.Statement) error {
+	found, err := c.find(ctx, s, statement)
 	if err != nil {
 		return err
 	} else if found != c.table || !c.creates || c.replaces || statement.Replace || c.dropped != nil && keyOf(c.dropped) == keyOf(found) {
 		return refuseSecond(statement)
 	} else if key := ddl.KeyOf(ddl.Table, found.Schema, statement.NewName); c.at(key) != nil {
 		return errorf(tableExists, "%s already exists", key)
+	}
+	// The cluster never hears of the first name, and so could not keep the table as closed as that is.
+	grants, err := client.Grants(ctx, s.client, &api.GrantsRequest{Schema: found.Schema, Table: found.Name})
+	if err == nil && !slices.ContainsFunc(grants, func(g *api.Grant) bool { return g.User == "" }) {
+		return errorf(inTransaction, "%s is closed to others, so commit before you rename it", keyOf(found))
+	} else if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // as for a new name
+		return err
 	}
 	found.Name = statement.NewName
 	return nil
@@ -311,7 +364,7 @@ func (c *change) insert(ctx context.Context, s *session, statement *ddl.Statemen
 	if err != nil {
 		return err
 	}
-	places, err := c.fill(s, statement)
+	places, err := c.fill(ctx, s, statement)
 	if err != nil {
 		return err
 	} else if len(places) != len(columns) {
@@ -377,58 +430,4 @@ func (c *change) refuseStaleRead(ctx context.Context, s *session, query string) 
 		return errStaleRead
 	}
 	return err
-}
-
-// commit carries out the change as one statement.
-func (c *change) commit(ctx context.Context, s *session) (err error) {
-	s.settings = s.settings.with(zoneSetting, c.zone).with("search_path", c.path) // until the transaction has ended
-	st := c.alone
-	switch {
-	case st != nil:
-	case c.dropped != nil && (c.table == nil || keyOf(c.dropped) != keyOf(c.table)):
-		return errorf(inTransaction, "the transaction has been rolled back, since it drops %s and does something else too; commit each by itself", keyOf(c.dropped))
-	case c.table == nil:
-		return nil
-	default:
-		rows, discard, err := c.rows.stage(ctx, s, c)
-		defer discard()
-		if err != nil {
-			return unlessSentBefore(ctx, s, err)
-		}
-		st = c.statement(rows)
-	}
-	_, err = st.carryOut(ctx, s)
-	return err
-}
-
-// statement gives the table the rows of its queries, and of some more.
-func (c *change) statement(rows []string) *step {
-	head := "INSERT INTO " + nameOf(c.table)
-	if c.truncates {
-		head = "INSERT OVERWRITE " + nameOf(c.table)
-	} else if c.creates {
-		head = "CREATE TABLE " + nameOf(c.table)
-		if c.replaces || c.dropped != nil {
-			head = "CREATE OR REPLACE TABLE " + nameOf(c.table)
-		}
-		for i, column := range c.partitionedBy {
-			c.partitionedBy[i] = sqltext.Name(column)
-		}
-		if c.partitionedBy != nil {
-			head += " PARTITIONED BY (" + strings.Join(c.partitionedBy, ", ") + ")"
-		}
-		head += " AS"
-	}
-	union := func(queries []string) string {
-		return "SELECT * FROM (" + strings.Join(queries, "\n) UNION ALL SELECT * FROM (") + "\n)"
-	}
-	st := &step{sql: head + " " + union(slices.Concat(c.queries, rows)), sent: origin{sql: fmt.Sprint(head, c.queries, c.rows.digest())}}
-	if c.queries != nil {
-		st.query = union(c.queries)
-	}
-	return st
-}
-
-func nameOf(table *catalog.Relation) string {
-	return sqltext.Name(table.Schema) + "." + sqltext.Name(table.Name)
 }

@@ -309,6 +309,9 @@ func parseDiscard(p *parser) command {
 		p.need("all")
 	}
 	return command{run: func(s *session, ctx context.Context) (*result, error) {
+		if s.transaction != nil && s.temporary.name != "" { // the statements that it holds may name them
+			return nil, errorf(inTransaction, "DISCARD cannot drop temporary tables inside a transaction block, since that could not be undone; commit first")
+		}
 		if s.temporary.drop(ctx); onlyTemporary {
 			return &result{tag: "DISCARD"}, nil
 		}

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,9 +16,11 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"braid/internal/base/ddl"
 	"braid/internal/base/lazy"
+	"braid/internal/serve/pgwire/value"
 )
 
 const binarySignature = "PGCOPY\n\xff\r\n\x00"
@@ -34,19 +37,19 @@ func copyInCommand(p *parser, table, columns string, f copyFormat) command {
 		p.fail(badSyntax, "COPY: write a table's name, perhaps its columns, and then FROM STDIN")
 	}
 	return command{changes: "COPY", run: func(s *session, ctx context.Context) (*result, error) {
-		count, err := step{Statement: insert}.addRows(ctx, s, func(c *change, places []int) error { return c.rows.copyIn(ctx, s, places, f) })
+		count, err := step{Statement: insert}.addRows(ctx, s, func(c *change, places []int) error { return c.rows.copyIn(ctx, s, places, f, c.sent) })
 		return &result{tag: fmt.Sprint("COPY ", count)}, err
 	}}
 }
 
-func (u *upload) copyIn(ctx context.Context, s *session, places []int, f copyFormat) error {
+func (u *upload) copyIn(ctx context.Context, s *session, places []int, f copyFormat, sent io.Writer) error {
 	if err := s.words.Reserve(ctx, maxCopyData); err != nil {
 		return err
 	}
 	s.wire.in.SetMaxBodyLen(maxCopyData)
 	defer s.wire.in.SetMaxBodyLen(maxMessage)
-	in := bufio.NewReader(&copyData{wire: s.wire})
-	response, next := &pgproto3.CopyInResponse{ColumnFormatCodes: make([]uint16, len(places))}, f.nextText
+	in := bufio.NewReader(io.TeeReader(&copyData{wire: s.wire}, sent))
+	response, next := &pgproto3.CopyInResponse{ColumnFormatCodes: make([]uint16, len(places))}, (&textReader{copyFormat: f}).nextText
 	if f.format == "binary" {
 		response.OverallFormat, response.ColumnFormatCodes, next = 1, slices.Repeat([]uint16{1}, len(places)), nextBinary
 	}
@@ -79,13 +82,27 @@ func (u *upload) addFields(ctx context.Context, s *session, places []int, fields
 		if field != nil && isBinary {
 			err = u.setSent(s, row, places[i], field, true)
 		} else if field != nil {
-			err = u.setText(s, row, places[i], string(field))
+			err = u.setCopied(s, row, places[i], field)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return u.add(ctx, s, row)
+}
+
+// setCopied is setText for data, which are spelled as Postgres and its drivers do, whereas a string in SQL is DuckDB's.
+func (u *upload) setCopied(s *session, row []*string, place int, field []byte) error {
+	column := u.columns[place]
+	if err := value.RefuseAmbiguousTime(column.Type, string(field)); err != nil {
+		return errorf(badData, "read the column %s of row %d: %v", column.Name, u.count+1, err)
+	}
+	// In DuckDB's own spelling of a nested value, a backslash only quotes the next letter.
+	isNested := column.Type != "JSON" && value.Holding(column.Type).OID() == pgtype.JSONOID
+	if isNested && json.Valid(field) || column.Type == "INTERVAL" && bytes.Contains(field, []byte(" +")) {
+		return u.setSent(s, row, place, field, false)
+	}
+	return u.setText(s, row, place, string(field))
 }
 
 // copyData reads the contents of CopyData messages. Only CopyDone gives io.EOF.
@@ -165,8 +182,44 @@ func nextBinary(in *bufio.Reader) (fields [][]byte, err error) {
 	return fields, nil
 }
 
+// A textReader reads the rows of text or CSV.
+type textReader struct {
+	copyFormat
+	// endsInReturn says whether lines end in a carriage return alone. The first line decides, as in Postgres.
+	endsInReturn *bool
+}
+
+// endLine reads the rest of a line's end. One of another kind than the first line's may be a part of a value, and is refused.
+func (f *textReader) endLine(in *bufio.Reader, char byte) error {
+	isReturn := char == '\r'
+	if isReturn {
+		if ahead, _ := in.Peek(1); string(ahead) == "\n" {
+			_, _ = in.Discard(1) // it has been seen
+			isReturn = false
+		}
+	}
+	if f.endsInReturn == nil {
+		f.endsInReturn = &isReturn
+	} else if *f.endsInReturn != isReturn {
+		return errorf(badCopy, "the data of COPY have both line feeds and lone carriage returns; quote or escape those that are in values")
+	}
+	return nil
+}
+
+// endOfData follows the mark of the end. Postgres drops any rows after that, but they may be a part of the user's file.
+func endOfData(in *bufio.Reader) error {
+	for {
+		char, err := in.ReadByte()
+		if err != nil {
+			return err
+		} else if char != '\n' && char != '\r' {
+			return errorf(badCopy, `the data of COPY go on after the line \. that marks their end; quote or escape it if it is a value`)
+		}
+	}
+}
+
 // nextText gives the values of a line of text or CSV, with nil for NULL. The standard library's reader of CSV cannot tell "" from nothing.
-func (f copyFormat) nextText(in *bufio.Reader) (fields [][]byte, _ error) {
+func (f *textReader) nextText(in *bufio.Reader) (fields [][]byte, _ error) {
 	var raw []byte
 	for size, inQuotes := 0, false; size < chunkBytes; size++ {
 		char, err := in.ReadByte()
@@ -175,9 +228,14 @@ func (f copyFormat) nextText(in *bufio.Reader) (fields [][]byte, _ error) {
 		} else if err != nil && inQuotes {
 			return nil, errorf(badCopy, "the data of COPY end inside quotes")
 		}
-		if ends := err != nil || char == '\n' && !inQuotes; ends {
-			if raw = bytes.TrimSuffix(raw, []byte("\r")); fields == nil && string(raw) == `\.` {
-				return nil, io.EOF
+		if isLast := err != nil; isLast || (char == '\n' || char == '\r') && !inQuotes {
+			if !isLast {
+				if err := f.endLine(in, char); err != nil {
+					return nil, err
+				}
+			}
+			if fields == nil && string(raw) == `\.` {
+				return nil, endOfData(in)
 			}
 			return append(fields, f.unescape(raw)), nil
 		} else if char == f.delimiter[0] && !inQuotes {

@@ -43,13 +43,14 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 		runs, _ = withDuckLiterals(statement.Query) // it is a part of what has just passed
 	}
 	c := command{changes: statement.Tag(), sent: &sent, run: func(s *session, ctx context.Context) (*result, error) {
-		st := step{statement, sent, sql, runs}
+		st := step{Statement: statement, sent: sent, sql: sql, query: runs}
 		if err := st.admit(ctx, s); err != nil {
-			return nil, err
-		} else if s.transaction != nil {
-			return st.hold(ctx, s)
+			return nil, unlessSentBefore(ctx, s, err)
+		} else if s.transaction == nil {
+			return st.carryOut(ctx, s)
 		}
-		return st.carryOut(ctx, s)
+		held, err := st.hold(ctx, s)
+		return held, unlessSentBefore(ctx, s, err)
 	}}
 	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
 		c.inner = runs
@@ -92,12 +93,14 @@ type step struct {
 	sent origin
 	// sql has DuckDB's literals, and so has query, which is the part that it runs or stores, if any.
 	sql, query string
+	// expects is the API's expected_table, for a statement that a transaction has held.
+	expects *string
 }
 
 // admit refuses a statement that the session may not make, and gives the session its own schema if that needs one.
 func (st step) admit(ctx context.Context, s *session) error {
 	if s.transaction != nil && s.transaction.failed {
-		return errorf(failedTransaction, "%s cannot run, since an earlier statement of this transaction has failed; roll it back", st.Tag())
+		return refuseAfterFailure(st.Tag())
 	}
 	for _, guard := range []string{readOnlySetting, localReadOnlySetting} {
 		if s.settings[guard] == "on" {
@@ -122,6 +125,15 @@ func (st step) carryOut(ctx context.Context, s *session) (*result, error) {
 	if s.settings[fixedTypesSetting] == "on" {
 		req.ValueTypes = []string{api.EveryType}
 	}
+	if req.ExpectedTable = st.expects; s.settings[expectedSetting] != "" {
+		req.ExpectedTable = new(s.settings[expectedSetting])
+	}
+	if s.settings[abandonSetting] == "on" {
+		var stop func()
+		ctx, stop = s.wire.whileConnected(ctx)
+		defer stop()
+	}
+	req.ExpectedView = s.settings[viewSetting]
 	req.CheckedStrings = query != "" && s.mayRound != ""
 	if req.RequestId != "" && sent.sql != "" {
 		req.SourceDigest = fmt.Sprintf("%x", sha256.Sum256([]byte(sqltext.OneLine(sent.sql))))
@@ -152,7 +164,8 @@ func isWrite(sql string) bool {
 
 func explainCommand(sql string) command {
 	return command{givesRows: true, inner: sql, run: func(s *session, ctx context.Context) (*result, error) {
-		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: s.temporary.before(s.settings), TimeZone: s.settings.zone()})
+		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql},
+			SearchPath: s.temporary.before(s.settings), TimeZone: s.settings.zone(), Model: s.settings[modelSetting]})
 		if err != nil {
 			return nil, err
 		}

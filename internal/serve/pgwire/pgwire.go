@@ -116,7 +116,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	defer session.client.Close()
-	session.temporary = temporarySchema{client: session.client, user: session.user, prefix: temporaryPrefix(s.Address), inUse: &s.temporaries}
+	session.temporary = temporarySchema{client: session.client, user: session.user, prefix: temporaryPrefix(s.Identity.Node()), inUse: &s.temporaries}
 	defer session.temporary.drop(ctx)
 	secret := rand.Text()[:8] // 40 bits, in the key's two fields
 	session.process = binary.BigEndian.Uint32([]byte(secret))

@@ -133,6 +133,8 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	switch {
 	case failure != nil:
 		return nil, failure
+	case len(expanded.Relations) > 0 && s.transaction.pending() != nil: // refuseStaleRead saw only the macro's name
+		return nil, errStaleRead
 	case len(expanded.Relations) > 0, len(piece.PythonIn(expanded.SQL)) > 0:
 		return s.askCluster(ctx, sql)
 	case expanded.SQL != sql:
@@ -256,7 +258,8 @@ func (s *session) askCluster(ctx context.Context, sql string) (*rows, error) {
 
 func readDirectly(ctx context.Context, s *session, sql string) (*rows, error) {
 	connected, stop := s.wire.whileConnected(ctx)
-	parts, err := spooling(s).Query(connected, &api.SubmitRequest{Sql: sql, TimeZone: s.settings.zone(), SearchPath: s.temporary.before(s.settings)})
+	req := &api.SubmitRequest{Sql: sql, TimeZone: s.settings.zone(), SearchPath: s.temporary.before(s.settings), Model: s.settings[modelSetting]}
+	parts, err := spooling(s).Query(connected, req)
 	if stop(); err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 func WithRelations(ctx context.Context, c *client.Client, q catalog.Query, source catalog.Source, current bool) (catalog.Query, error) {
 	req := &api.CatalogRequest{Current: current}
 	if source == catalog.Tables {
-		req.Sql, req.SearchPath = q.SQL, q.SearchPath
+		req.Sql, req.SearchPath, req.Model = q.SQL, q.SearchPath, q.Settings[modelSetting]
 	}
 	res, err := c.Catalog(ctx, req)
 	if err != nil {

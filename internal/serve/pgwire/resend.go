@@ -59,7 +59,7 @@ func (r *requestIDs) settle(resendID, atStart string) {
 // that nothing has changed, so it stands only if no earlier try has made a job.
 func unlessSentBefore(ctx context.Context, s *session, err error) error {
 	request := s.requests.next(s.settings[resendSetting])
-	if request == "" {
+	if request == "" || err == nil {
 		return err
 	}
 	job := ledger.IDOf(s.user, request)

@@ -164,9 +164,7 @@ func (s *session) timed(ctx context.Context, work func(context.Context) error) e
 }
 
 func (s *session) ready() error {
-	status := byte('T')
 	if s.transaction == nil {
-		status = 'I'
 		s.settle(!s.skipping)
 		s.requests.settle(s.settings[resendSetting], s.defaults[resendSetting])
 		s.closePortals(func(p *portal) bool { return !p.hold })
@@ -179,7 +177,7 @@ func (s *session) ready() error {
 		}
 	}
 	s.reported = s.settings
-	s.wire.send(&pgproto3.ReadyForQuery{TxStatus: status})
+	s.wire.send(&pgproto3.ReadyForQuery{TxStatus: s.transaction.status()})
 	return s.wire.flush()
 }
 

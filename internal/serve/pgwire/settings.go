@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/base/ddl"
 	"braid/internal/base/lazy"
 	"braid/internal/plan/syntax"
 )
@@ -39,6 +40,11 @@ const (
 	// fixedTypesSetting fails a statement if a column of its input changes its type before the job has that input. It is for a client that has
 	// shaped its target by those types and can start again, as dbt's adapter does. Others would only lose the statement. See journal/bugs/M3461.md.
 	fixedTypesSetting = "braid.fixed_types"
+	// These are the API's fields of the same names, by which dbt's adapter publishes a model in one step.
+	modelSetting, expectedSetting, viewSetting = "braid.model", "braid.expected_table", "braid.expected_view"
+	// abandonSetting cancels a write if its client hangs up. It is off since a client that sends the write again would lose the job's
+	// work. Turn it on where a client may be killed and started anew, as dbt is. See journal/bugs/M5320.md.
+	abandonSetting = "braid.cancel_on_disconnect"
 	// These are --priority and --deadline for each of a session's jobs.
 	prioritySetting, deadlineSetting = "braid.priority", "braid.deadline"
 	// resendSetting lets a client that has lost its connection send its statements again; see resend.go.
@@ -54,6 +60,10 @@ const (
 var definitions = []definition{
 	{partialSetting, "off", false, onOrOff},
 	{fixedTypesSetting, "off", false, onOrOff},
+	{modelSetting, "", false, modelName},
+	{expectedSetting, "", false, anything},
+	{viewSetting, "", false, anything},
+	{abandonSetting, "off", false, onOrOff},
 	{prioritySetting, "0", false, priority},
 	{deadlineSetting, "0", false, deadline},
 	{resendSetting, "", false, anything},
@@ -143,7 +153,18 @@ func (s settings) request(req *api.SubmitRequest) *api.SubmitRequest {
 		req.Deadline = durationpb.New(deadline)
 	}
 	req.Priority, req.AllowPartial, req.TimeZone = int32(priority), s[partialSetting] == "on", s.zone()
+	req.Model = s[modelSetting]
 	return req
+}
+
+func modelName(value string) (string, error) {
+	_, err := ddl.ParseModel(value)
+	return value, err
+}
+
+func (s settings) model() ddl.Model {
+	model, _ := ddl.ParseModel(s[modelSetting]) // modelName has read it
+	return model
 }
 
 func priority(value string) (string, error) {

@@ -1,20 +1,22 @@
 package pgwire
 
-// This file gives a connection its own schema, for CREATE TEMP. It is an ordinary one that comes first on the search path.
+// This file gives a connection its own schema, for CREATE TEMP. It comes first on the search path, and only its user may read it.
 
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"braid/api"
 	"braid/client"
 	"braid/internal/base/ddl"
+	"braid/internal/base/piece"
 	"braid/internal/serve/pgwire/catalog"
 )
 
@@ -28,8 +30,9 @@ type temporarySchema struct {
 	inUse  *sync.Map
 }
 
-func temporaryPrefix(address string) string {
-	return fmt.Sprintf("%s_%08x_", ddl.Temporary, crc32.ChecksumIEEE([]byte(address)))
+// temporaryPrefix goes by the node's name, since nodes at different sites may have one address.
+func temporaryPrefix(node piece.Node) string {
+	return fmt.Sprintf("%s_%.6x_", ddl.Temporary, sha256.Sum256(fmt.Append(nil, node)))
 }
 
 // before gives the whole search path.
@@ -61,7 +64,7 @@ func (t *temporarySchema) create(ctx context.Context) error {
 			t.dropNamed(ctx, r.Schema)
 		}
 	}
-	name := t.prefix + strings.ToLower(rand.Text()[:10])
+	name := t.prefix + strings.ToLower(rand.Text()[:10]) + ddl.OwnerMark(t.user)
 	t.inUse.Store(name, nil)
 	job, err := t.client.Run(ctx, &api.SubmitRequest{Sql: "CREATE SCHEMA " + name}, nil)
 	if err == nil {
@@ -82,6 +85,13 @@ func (t *temporarySchema) drop(ctx context.Context) {
 		t.inUse.Delete(t.name)
 		t.name = ""
 	}
+}
+
+// dropWithin is drop for a schema that has outlived its statement.
+func (t *temporarySchema) dropWithin(limit time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	t.drop(ctx)
 }
 
 // dropNamed leaves a schema that it cannot drop to the user's next CREATE TEMP at this node.

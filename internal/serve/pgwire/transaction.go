@@ -3,6 +3,8 @@ package pgwire
 import (
 	"context"
 	"slices"
+
+	"braid/internal/base/ddl"
 )
 
 // A transaction bounds the life of cursors, undoes settings, and holds one change until it ends.
@@ -20,6 +22,21 @@ func (t *transaction) pending() *change {
 		return nil
 	}
 	return t.change
+}
+
+// status is the state as Postgres reports it, by which drivers know that they must roll back.
+func (t *transaction) status() byte {
+	switch {
+	case t == nil:
+		return 'I'
+	case t.failed:
+		return 'E'
+	}
+	return 'T'
+}
+
+func refuseAfterFailure(tag string) error {
+	return errorf(failedTransaction, "%s cannot run, since an earlier statement of this transaction has failed; roll it back", tag)
 }
 
 type savepoint struct {
@@ -50,6 +67,9 @@ func parseBegin(p *parser) command {
 	p.take("work", "transaction")
 	readOnly := p.transactionModes()
 	return does("BEGIN", func(s *session) error {
+		if model := s.settings.model(); model.State == ddl.Hidden { // a later statement could not be sent again by itself
+			return errorf(inTransaction, "%v", model.Refusal())
+		}
 		if s.transaction == nil {
 			s.transaction = new(transaction)
 		}
@@ -90,9 +110,12 @@ func parseCommit(p *parser) command {
 	p.take("work", "transaction")
 	return command{run: func(s *session, ctx context.Context) (_ *result, err error) {
 		if held := s.transaction.pending(); held != nil && s.transaction.failed {
-			err = errorf(failedTransaction, "the transaction has been rolled back, since one of its statements failed")
+			err = unlessSentBefore(ctx, s, errorf(failedTransaction, "the transaction has been rolled back, since one of its statements failed"))
 		} else if held != nil {
 			err = held.commit(ctx, s)
+		} else if s.transaction != nil && s.transaction.failed { // the tag is how Postgres says so
+			s.end(false)
+			return &result{tag: "ROLLBACK"}, nil
 		}
 		s.end(err == nil)
 		return &result{tag: "COMMIT"}, err
@@ -109,7 +132,8 @@ func parseRollback(p *parser) command {
 		} else if t.savepoints[i].steps != t.change.tried() {
 			return errorf(unsupported, "braid cannot undo a part of a transaction's change; roll back all of it")
 		}
-		s.settings, s.lasting, t.savepoints, t.failed = t.savepoints[i].settings, t.savepoints[i].lasting, t.savepoints[:i+1], false
+		back := t.savepoints[i]
+		s.settings, s.lasting, t.savepoints, t.failed = back.settings, back.lasting, t.savepoints[:i+1], false
 		return nil
 	})
 }
@@ -127,6 +151,8 @@ func parseSavepoint(p *parser) command {
 		switch t := s.transaction; {
 		case t == nil:
 			return errorf(noTransaction, "SAVEPOINT needs BEGIN before it")
+		case t.failed: // or a rollback to it would undo the failure, and not the statement that failed
+			return refuseAfterFailure("SAVEPOINT")
 		case len(t.savepoints) >= maxSavepoints || len(name) > maxSetting:
 			return errorf(overLimit, "a transaction may have %d savepoints, with names of %d bytes", maxSavepoints, maxSetting)
 		default:
@@ -139,6 +165,9 @@ func parseSavepoint(p *parser) command {
 func parseRelease(p *parser) command {
 	p.take("savepoint")
 	return atSavepoint("RELEASE", p.next(), func(_ *session, t *transaction, i int) error {
+		if t.failed {
+			return refuseAfterFailure("RELEASE")
+		}
 		t.savepoints = t.savepoints[:i]
 		return nil
 	})

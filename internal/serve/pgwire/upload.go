@@ -2,12 +2,10 @@ package pgwire
 
 // This file gathers the rows that a client sends, and brings them to the cluster as SQL, since a job's record is SQL.
 // Parsing an expression for each value would be slow. So each is kept as the text that a cast to its column's type reads,
-// and many rows go into one string. If they need several, each is the output of a job, and the statement reads those.
+// and many rows go into one string. If they need several, each becomes a table, and the statement reads those.
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -15,12 +13,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"connectrpc.com/connect"
 	"github.com/jackc/pgx/v5/pgtype"
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
-	"braid/client"
 	"braid/internal/base/lazy"
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -180,6 +176,8 @@ func (u *upload) setSent(s *session, row []*string, place int, sent []byte, isBi
 		return u.set(row, place, string(sent))
 	} else if kind.IsText() {
 		return u.compute(row, place, literal)
+	} else if err := refuseRounded(column, literal); err != nil && kind.Array { // whose literal is computed, and so never set
+		return err
 	}
 	return u.setSQL(s, row, place, literal)
 }
@@ -187,16 +185,35 @@ func (u *upload) setSent(s *session, row []*string, place int, sent []byte, isBi
 func (u *upload) set(row []*string, place int, text string) error {
 	if row[place] = &text; !utf8.ValidString(text) {
 		return errorf(badCharacter, "the column %s of row %d is not UTF-8", u.columns[place].Name, u.count+1)
-	} else if u.columns[place].Type == anyNumeric && value.NeedsPlaces(text, placesOfAnyNumeric) {
-		return errorf(badData, "%.40s would be rounded in the column %s, which is %s; create the table with more places, as in numeric(38, 18)", text, u.columns[place].Name, anyNumeric)
 	}
 	u.waitingBytes += len(text)
+	return refuseRounded(u.columns[place], text)
+}
+
+// refuseRounded is for a numeric of no stated width, or a list of those, which in Postgres keeps every place.
+func refuseRounded(column piece.Column, text string) error {
+	if strings.HasPrefix(column.Type, anyNumeric) && value.NeedsPlaces(text, placesOfAnyNumeric) {
+		return errorf(badData, "%.40s would be rounded in the column %s, which is %s; create the table with more places, as in numeric(38, 18)",
+			text, column.Name, column.Type)
+	}
 	return nil
+}
+
+// textOf gives SQL for the text of a value in a column's type. Unless that is a plain type, the SQL fails if a cast would not give
+// the value back, as for a number in a VARIANT or a UNION, or a string in a list of JSON.
+func textOf(sql string, column piece.Column) string {
+	typed := fmt.Sprintf("CAST(%s\nAS %s)", sql, column.Type)
+	if family, _ := familyOf(column.Type); family != "" || column.Type == "BLOB" {
+		return "CAST(" + typed + " AS VARCHAR)"
+	}
+	refusal := sqltext.Quote("a value for the column " + column.Name + " cannot wait for COMMIT unchanged; insert it with autocommit")
+	return fmt.Sprintf("list_transform([%s], lambda v: CASE WHEN TRY_CAST(v::VARCHAR AS %s) IS NOT DISTINCT FROM v THEN v::VARCHAR ELSE error(%s) END)[1]",
+		typed, column.Type, refusal)
 }
 
 func (u *upload) compute(row []*string, place int, sql string) error {
 	sql, err := withDuckLiterals(sql)
-	u.expressions = append(u.expressions, fmt.Sprintf("CAST(CAST(%s\nAS %s) AS VARCHAR)", sql, u.columns[place].Type))
+	u.expressions = append(u.expressions, textOf(sql, u.columns[place]))
 	u.computed, u.waitingBytes = append(u.computed, &row[place]), u.waitingBytes+len(sql)
 	return err
 }
@@ -266,14 +283,6 @@ func (u *upload) query(chunk []byte) string {
 	return sqltext.KeepSpaces(fmt.Sprintf(`SELECT %s FROM (SELECT unnest(from_json('[%s]', '[["VARCHAR"]]')) AS r)`, castTo(u.columns, values), chunk))
 }
 
-func (u *upload) digest() string {
-	sum := sha256.New()
-	for _, chunk := range u.chunks {
-		sum.Write(chunk)
-	}
-	return fmt.Sprintf("%x", sum.Sum(nil))
-}
-
 // stage gives short queries that have all the rows. They can be read until discard is called, which is also needed after an error.
 func (u *upload) stage(ctx context.Context, s *session, c *change) (queries []string, discard func(), err error) {
 	u.columns, discard = c.table.Columns, func() {}
@@ -285,45 +294,24 @@ func (u *upload) stage(ctx context.Context, s *session, c *change) (queries []st
 	} else if len(u.chunks) == 1 && c.size()+len(u.query(nil)) < chunkBytes {
 		return []string{u.query(u.chunks[0])}, discard, nil
 	}
-	guard, err := c.guard(ctx, s.client)
-	if err != nil {
+	// The chunks are tables of a temporary schema, which no other user may read whatever the table's grants are or become.
+	// It is not the session's, since a new schema on the search path would make a resent statement another one.
+	own := s.temporary
+	if err := own.create(ctx); err != nil {
 		return nil, discard, err
 	}
-	name, jobs := "upload_"+strings.ToLower(rand.Text()[:10]), make([]*api.Job, len(u.chunks))
-	group, ctx := errgroup.WithContext(ctx)
+	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(stagedAtOnce)
 	for i, chunk := range u.chunks {
-		own := fmt.Sprint(name, "_", i+1)
-		queries = append(queries, "FROM public."+own)
-		group.Go(func() (err error) {
-			req := s.settings.request(&api.SubmitRequest{Name: own, Sql: u.query(chunk) + guard})
-			if jobs[i], err = s.client.Run(ctx, req, nil); err == nil {
-				err = failureOf(jobs[i])
+		table := fmt.Sprint(own.name, ".upload_", i+1)
+		queries = append(queries, "FROM "+table)
+		group.Go(func() error {
+			job, err := s.client.Run(running, s.settings.request(&api.SubmitRequest{Sql: "CREATE TABLE " + table + " AS " + u.query(chunk)}), nil)
+			if err == nil {
+				err = failureOf(job)
 			}
 			return err
 		})
 	}
-	return queries, func() { go discardAll(s.client, jobs) }, group.Wait()
-}
-
-func discardAll(c *client.Client, jobs []*api.Job) {
-	for _, job := range jobs {
-		if job != nil {
-			go c.Discard(job)
-		}
-	}
-}
-
-// guard gives a condition that has a chunk's job read the table, if not everyone may. Its rows are then as closed as the table's.
-func (c *change) guard(ctx context.Context, cluster *client.Client) (string, error) {
-	grants, err := client.Grants(ctx, cluster, &api.GrantsRequest{Schema: c.table.Schema, Table: c.table.Name})
-	if connect.CodeOf(err) == connect.CodeNotFound { // a new name, with no grants
-		return "", nil
-	} else if err != nil || slices.ContainsFunc(grants, func(g *api.Grant) bool { return g.User == "" }) {
-		return "", err
-	}
-	if c.creates && !c.replaces && c.dropped == nil {
-		return "", errorf(unsupported, "%s is closed to others, so create it and commit before you upload this many rows", keyOf(c.table))
-	}
-	return " WHERE NOT EXISTS (FROM " + nameOf(c.table) + " WHERE false)", nil
+	return queries, func() { go own.dropWithin(patience) }, group.Wait()
 }

@@ -107,8 +107,7 @@ func testUploadToAClosedTable(t *testing.T, c *labtest.Cluster) {
 		return err
 	}
 	c.Do("c", "sql", "REVOKE SELECT ON FUTURE TABLE hidden FROM PUBLIC")
-	wantError(t, upload("CREATE TABLE hidden (note TEXT); "), "0A000", "closed to others")
-	c.Do("c", "sql", "CREATE TABLE hidden (note TEXT)")
+	c.Must(upload("CREATE TABLE hidden (note TEXT); "))
 	c.Must(upload(""))
 	profile := t.TempDir() + "/ada.yaml"
 	c.Do("c", "user", "add", "ada", "--roles", "submit", "--out", profile)

@@ -42,16 +42,16 @@ func newWire(conn net.Conn) *wire {
 // whileConnected gives a context that ends if the client hangs up. Nothing may be received until stop has been called.
 // The end of the connection lies behind any messages that the client has sent ahead, so it is seen only if those fit the buffer.
 func (w *wire) whileConnected(ctx context.Context) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		if _, err := w.ahead.Peek(w.ahead.Size()); err != nil {
-			cancel()
+			cancel(client.ErrAbandoned)
 		}
 	}()
 	return ctx, func() {
-		cancel()
+		cancel(nil)
 		_ = w.conn.SetReadDeadline(time.Unix(1, 0)) // if these fail, so does the next read
 		<-done
 		_ = w.conn.SetReadDeadline(time.Time{})
@@ -191,10 +191,10 @@ func errorResponse(err error) *pgproto3.ErrorResponse {
 	case errors.Is(err, errChangedColumns):
 		response.Code, response.Routine = unsupported, "RevalidateCachedQuery"
 		response.Hint = "A table's columns have changed since the statement was prepared, or a column's type depends on a parameter's value. Prepare it again, or cast that column."
-	case isOwn:
-		response.Code = own.code
 	case errors.Is(err, client.ErrUnknownOutcome):
 		response.Code, response.Message = unavailable, err.Error()
+	case isOwn:
+		response.Code = own.code
 	case errors.Is(err, budget.ErrFull), errors.Is(err, budget.ErrLongRow):
 		response.Code = overLimit
 	case errors.Is(err, context.Canceled):

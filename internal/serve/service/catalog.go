@@ -28,7 +28,12 @@ const cachedOutputs = 20_000
 // asks dozens of times for one page, and a round trip to the ledger's leader may take 200 ms.
 func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.CatalogResponse, error) {
 	if req.Sql != "" {
-		return s.lookUp(ctx, ledger.Spec{SQL: req.Sql, SearchPath: req.SearchPath}, req.Current)
+		model, err := modelOf(req.Model)
+		if err != nil {
+			return nil, err
+		}
+		spec := ledger.Spec{SQL: req.Sql, SearchPath: req.SearchPath, Conditions: ledger.Conditions{Model: model}}
+		return s.lookUp(ctx, spec, req.Current)
 	}
 	if req.Current {
 		catchUp(ctx, s.Ledger)
@@ -84,7 +89,7 @@ func (l *listing) addDefined(ctx context.Context) error {
 	}
 	for _, d := range defined.All {
 		r := definedRelation(d)
-		if r.Definition != "" && d.Sources == nil && d.Owner != l.User.Name && !l.Unlimited() {
+		if r.Definition != "" && d.Sources == nil && d.Owner != l.User.Name && !l.HasEveryGrant() {
 			r.Definition = "-- This definition is not shown, since braid has no record of what it reads. Create it again to mend that."
 		}
 		if err := l.add(r, l.Definition(ctx, d)); err != nil {

@@ -58,6 +58,9 @@ func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 	if d.spec.Name != "" {
 		return j, refuseNamed(d.Tag())
 	}
+	if err := checkTemporary(ctx, d.from, d.spec.SearchPath); err != nil {
+		return j, err
+	}
 	if d.Schema == ddl.Temporary {
 		own := slices.IndexFunc(d.spec.SearchPath, ddl.IsTemporary)
 		if own < 0 {
@@ -88,6 +91,12 @@ func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 	if err := claimWith(ctx, d.service, &d.spec, claimOf(old.Key())); err != nil {
 		return j, err
 	}
+	// A rename keeps this table's rows, so what its client expects is the table that it replaces.
+	if d.Verb == ddl.Drop || d.spec.Conditions.Table == nil {
+		if err := d.mayChange(ctx, old.Key(), old); err != nil {
+			return j, err
+		}
+	}
 	if d.Verb == ddl.Drop {
 		return d.apply(ctx, ledger.Change{Delete: new(old.Key()), Cascade: d.Cascade})
 	}
@@ -99,7 +108,7 @@ func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 func (d *definer) overtake(ctx context.Context) (j ledger.Job, err error) {
 	var change ledger.Change
 	for _, schema := range d.schemas(ddl.SearchPath(d.spec.SearchPath)) {
-		key := ddl.KeyOf(d.Kind, schema, d.Name)
+		key := d.keyIn(schema)
 		if d.Kind != ddl.Table || slices.Contains(change.Absent, key) || checkNewName(d.Kind, d.Name) != nil || checkNewName(ddl.Schema, schema) != nil {
 			continue
 		}
@@ -126,11 +135,12 @@ func (d *definer) find(ctx context.Context, keys ...ddl.Key) ([]ledger.Definitio
 func (d *definer) locate(ctx context.Context) (old ledger.Definition, err error) {
 	var keys []ddl.Key
 	for _, schema := range d.schemas(ddl.SearchPath(d.spec.SearchPath)) {
-		keys = append(keys, ddl.KeyOf(d.Kind, schema, d.Name))
+		keys = append(keys, d.keyIn(schema))
 	}
 	found, err := d.find(ctx, keys...)
 	for i := 0; i < len(found) && err == nil; i++ {
-		switch {
+		switch err = d.refuseHidden(keys[i]); {
+		case err != nil:
 		case found[i].Exists():
 			d.Schema = found[i].Schema
 			return found[i], nil
@@ -199,9 +209,12 @@ func (d *definer) create(ctx context.Context) (j ledger.Job, err error) {
 			return j, err
 		}
 	}
-	key := d.Key()
+	key := d.keyIn(d.Schema)
+	if key != d.Key() {
+		d.Name += ddl.StagedSuffix
+	}
 	found, err := d.find(ctx, key)
-	if err != nil {
+	if err := cmp.Or(err, d.refuseHidden(key)); err != nil {
 		return j, err
 	}
 	old := found[0]
@@ -216,6 +229,9 @@ func (d *definer) create(ctx context.Context) (j ledger.Job, err error) {
 		if err := cmp.Or(checkNewName(d.Kind, cmp.Or(d.Name, d.Schema)), d.checkNotOther(ctx, key)); err != nil {
 			return j, err
 		}
+	}
+	if err := d.mayChange(ctx, key, old); err != nil {
+		return j, err
 	}
 	if d.spec.Expanded = d.Query; d.Kind == ddl.Table {
 		d.spec.Creates = &ledger.Target{Schema: d.Schema, Name: d.Name, Replace: d.Replace, Found: old.Use(key), In: home, PartitionBy: d.PartitionedBy}
@@ -245,6 +261,9 @@ func (d *definer) check(ctx context.Context, made *ledger.Definition) error {
 	if err := p.expand(ctx, &spec, d.Parameters); err != nil {
 		return err
 	}
+	if err := d.checkViewsTemporaries(ctx, p, spec.Uses); err != nil {
+		return err
+	}
 	d.spec.Consulted = spec.Consulted
 	if slices.ContainsFunc(spec.Uses, func(use ledger.Use) bool { return use.Key == d.Key() }) {
 		return refuseCircle(d.Kind, d.Key())
@@ -272,13 +291,15 @@ func (d *definer) check(ctx context.Context, made *ledger.Definition) error {
 
 func (d *definer) rename(ctx context.Context, old ledger.Definition) (j ledger.Job, err error) {
 	renamed := old
-	renamed.Name = d.NewName
+	if renamed.Name = d.NewName; d.spec.Conditions.Model.Is(renamed.Key(), ddl.Staged) {
+		renamed.Name += ddl.StagedSuffix
+	}
 	change, key := ledger.Change{Put: &renamed}, renamed.Key()
 	if key == old.Key() { // only the case changes
 		return d.apply(ctx, change)
 	}
 	found, err := d.find(ctx, key)
-	if err != nil {
+	if err := cmp.Or(err, d.refuseHidden(key)); err != nil {
 		return j, err
 	} else if found[0].Exists() && !d.Replace {
 		return j, refuse("Catalog Error: %s %s already exists; drop it first, or end the statement with OR REPLACE", found[0].Kind, key)
@@ -286,7 +307,7 @@ func (d *definer) rename(ctx context.Context, old ledger.Definition) (j ledger.J
 	if err := cmp.Or(checkNewName(old.Kind, d.NewName), d.checkNotOther(ctx, key), d.checkNoCircle(ctx, old, key)); err != nil {
 		return j, err
 	}
-	if err := claimWith(ctx, d.service, &d.spec, claimOf(key)); err != nil {
+	if err := cmp.Or(claimWith(ctx, d.service, &d.spec, claimOf(key)), d.mayChange(ctx, key, found[0])); err != nil {
 		return j, err
 	}
 	change.Delete = new(old.Key())

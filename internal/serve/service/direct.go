@@ -78,7 +78,7 @@ var errNeedsJob = errors.New("only a job can answer this query")
 
 // findSource expands a query, and finds the finished job whose output is all that it reads.
 func (d directReads) findSource(ctx context.Context, from *ledger.Ledger, spec *ledger.Spec) (j ledger.Job, err error) {
-	if err := cmp.Or(checkLength(spec.SQL), checkSearchPath(spec.SearchPath)); err != nil {
+	if err := cmp.Or(checkLength(spec.SQL), checkSearchPath(spec.SearchPath), checkTemporary(ctx, from, spec.SearchPath)); err != nil {
 		return j, err
 	}
 	if err := (&preparer{Service: d.Service, from: from}).expand(ctx, spec, nil); err != nil {

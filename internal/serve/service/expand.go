@@ -28,6 +28,7 @@ const maxExpanded = 4 * maxSQL
 // take turns, once for each level of views. A query that uses no definition costs one turn each.
 func (p *preparer) expand(ctx context.Context, spec *ledger.Spec, parameters []ddl.Parameter) error {
 	req := expand.Request{SQL: spec.Query(), SearchPath: spec.SearchPath, Parameters: parameters, User: spec.User, Owners: map[ddl.Key]string{}}
+	req.Model = spec.Conditions.Model
 	found := map[ddl.Key]ledger.Definition{}
 	for {
 		res, err := plan.Expand(ctx, p.Pool, req)

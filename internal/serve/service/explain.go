@@ -20,6 +20,10 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 		return nil, err
 	}
 	explanation, spec := new(api.Explanation), ledger.Spec{SQL: req.GetSql(), Now: s.Ledger.Now(), SearchPath: req.SearchPath, TimeZone: req.TimeZone}
+	var err error
+	if spec.Conditions.Model, err = modelOf(req.Model); err != nil {
+		return nil, err
+	}
 	if req.GetJob() != "" {
 		j, err := s.find(ctx, req.GetJob())
 		if err != nil {

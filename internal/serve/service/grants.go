@@ -135,6 +135,12 @@ func (d *definer) grant(ctx context.Context) (j ledger.Job, err error) {
 	if err != nil {
 		return j, err
 	}
+	putOff, err := d.grantsModel(reading, gs)
+	if err != nil {
+		return j, err
+	} else if putOff {
+		d.Schema, d.Access = d.spec.Conditions.Model.Key.Schema, &ddl.Access{Users: d.Access.Users, Public: d.Access.Public, Future: true}
+	}
 	targets, err := d.granted(reading, gs)
 	if err != nil {
 		return j, err
@@ -152,6 +158,9 @@ func (d *definer) grant(ctx context.Context) (j ledger.Job, err error) {
 			d.spec.Warnings = []string{fmt.Sprintf("every user can still read %s; revoke it from PUBLIC too, and grant it to those who need it", change.Name)}
 		}
 		changes = append(changes, change)
+	}
+	if putOff {
+		return j, refuse("%v", errPutOff)
 	}
 	return d.apply(ctx, ledger.Change{Grants: changes})
 }
@@ -256,7 +265,9 @@ func (gs grantables) listed(ctx context.Context, req *api.GrantsRequest) (map[st
 	}
 	keys, err := gs.keys(ctx)
 	for _, key := range keys {
-		names[grantable{key: key}.name()] = key
+		if !ddl.IsTemporary(key.Schema) { // where no grant counts
+			names[grantable{key: key}.name()] = key
+		}
 	}
 	return names, err
 }

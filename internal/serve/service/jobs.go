@@ -136,6 +136,9 @@ func sendPages[M any](ctx context.Context, patience time.Duration, list *ledger.
 // Cancel ends a job that has not finished.
 func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
 	return s.change(ctx, "cancel", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
+		if req.Abandoned {
+			return s.Ledger.Cancel(ctx, j.Attempt, api.Abandoned)
+		}
 		return s.Ledger.Cancel(ctx, j.Attempt, "cancelled by "+auth.From(ctx).Name)
 	})
 }

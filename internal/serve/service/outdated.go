@@ -304,7 +304,7 @@ func (s *Service) findChangedDefinition(ctx context.Context, from *ledger.Ledger
 	if len(j.Uses)+len(j.SearchPath) == 0 { // it reads only loaded tables and jobs
 		return "", nil
 	}
-	now := ledger.Spec{User: j.User, SQL: j.SQL, SearchPath: j.SearchPath}
+	now := ledger.Spec{User: j.User, SQL: j.SQL, SearchPath: j.SearchPath, Conditions: j.Conditions}
 	if statement, _ := ddl.Parse(j.SQL); statement != nil {
 		now.Expanded = statement.Query
 	}

@@ -58,7 +58,11 @@ func (s *Service) prepare(ctx context.Context, spec *ledger.Spec, isNew bool) (p
 				return prepared{}, err
 			}
 		}
-		return p.prepare(ctx, *spec)
+		query, err := p.prepare(ctx, *spec)
+		if err == nil && isNew {
+			err = p.checkExpectedView(ctx, *spec)
+		}
+		return query, err
 	})
 }
 

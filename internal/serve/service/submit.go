@@ -330,6 +330,9 @@ func specOf(req *api.SubmitRequest, user string, now time.Time) (ledger.Spec, er
 		return spec, invalid("%v", err)
 	}
 	var err error
+	if spec.Conditions, err = conditionsOf(req); err != nil {
+		return spec, err
+	}
 	switch spec.Deferral, err = deferralOf(req); {
 	case err != nil:
 		return spec, err

@@ -29,7 +29,10 @@ func expandStatement(ctx context.Context, p *preparer, spec *ledger.Spec) error 
 			return withoutPosition(err)
 		}
 	}
-	return p.expand(ctx, spec, nil)
+	if err := p.expand(ctx, spec, nil); err != nil {
+		return err
+	}
+	return checkTemporary(ctx, p.from, spec.SearchPath)
 }
 
 // rewrite gives the spec its query and its Writes.
@@ -46,6 +49,9 @@ func (d *definer) rewrite(ctx context.Context, p *preparer) error {
 	// An INSERT does not read its table, but its errors and its plan would tell of the columns.
 	mayRead := func(ctx context.Context, c *auth.Clearance) error { return c.Definition(ctx, table) }
 	if err := cmp.Or(auth.Demand(ctx, p.Ledger, mayRead), refuseShadowed(ctx, d.from, table)); err != nil {
+		return err
+	}
+	if err := d.mayChange(ctx, table.Key(), table); err != nil {
 		return err
 	}
 	probe, err := d.probe(ctx, p)

@@ -15,6 +15,7 @@ from pathlib import Path
 import duckdb
 import pandas
 import polars
+import pyarrow
 import yaml
 from adbc_driver_flightsql import dbapi
 
@@ -186,6 +187,16 @@ def parameters():
         with raises("first 1 rows of values took effect"):
             cursor.executemany("UPDATE bound SET k = ?::INT WHERE k <= 0", [("-1",), ("x",)])
         same(cursor.execute("SELECT count(*), sum(k) FROM bound").fetchall(), [(300, 299 * 150 - 1)])
+
+        cursor.execute("CREATE TABLE numbered AS SELECT 1 AS k, NULL::TIME_NS AS seen, NULL::TEXT AS rate")
+        cursor.execute("CREATE MACRO next_k() AS (SELECT max(k) + 1 FROM numbered)")
+        rows = {"seen": pyarrow.array([3723123456789, 1000], pyarrow.time64("ns")), "rate": [decimal.Decimal("0.25"), None]}
+        cursor.executemany("INSERT INTO numbered VALUES (next_k(), ?, ?)", pyarrow.table(rows))
+        same(cursor.execute("SELECT k, seen::TEXT, rate FROM numbered WHERE k > 1 ORDER BY k").fetchall(),
+             [(2, "01:02:03.123456789", "0.25"), (3, "00:00:00.000001", None)])
+        cursor.execute("INSERT INTO numbered (k) VALUES (?)", pyarrow.record_batch({"k": [9]}))
+        with raises("no new values"):
+            cursor.execute("INSERT INTO numbered (k) VALUES (?)", pyarrow.record_batch({"k": [9]})[:0])
 
         same(cursor.adbc_execute_schema("SELECT k, [note] AS notes FROM bound").types, table("SELECT k, [note] FROM bound").schema.types)
         same(connection.adbc_get_table_schema("bound").names, ["k", "note"])

@@ -246,6 +246,29 @@ func duckTime(text string, hasZone bool) (string, error) {
 	return text, nil
 }
 
+var (
+	shortYear = lazy.Regexp(`(^|[{\[,"'])\s*\d{1,3}[-/\\ ]\d{1,2}[-/\\ ]\d`)
+	afterTime = lazy.Regexp(`\d:\d\d[:.\d]*\s*([A-Za-z][^\s,"'}\]]*)`)
+	plainZone = lazy.Regexp(`^(?i)(Z|UTC|GMT|BC|\w+/\S+)$`)
+)
+
+// RefuseAmbiguousTime refuses a text that Postgres and DuckDB would read as different dates or instants of one of DuckDB's types.
+// For one, 01/02/27 is in the year 1, and BST is the time of Bangladesh.
+func RefuseAmbiguousTime(typ, text string) error {
+	hasZone := strings.HasPrefix(typ, "TIME") && (strings.Contains(typ, "WITH TIME ZONE") || strings.HasPrefix(typ, "TIMESTAMPTZ"))
+	if (strings.HasPrefix(typ, "DATE") || strings.HasPrefix(typ, "TIMESTAMP")) && shortYear.MatchString(text) {
+		return fmt.Errorf("%.40q is an ambiguous date; write it as in 2027-01-31", text)
+	} else if !hasZone {
+		return nil
+	}
+	for _, found := range afterTime.FindAllStringSubmatch(text, -1) {
+		if !plainZone.MatchString(found[1]) {
+			return fmt.Errorf("%.40q is ambiguous; write a 24-hour time, with an offset such as +01 or a zone such as Europe/London", text)
+		}
+	}
+	return nil
+}
+
 // isWhole is false for a number that has a fraction. Text that is no number is left for DuckDB to refuse.
 func isWhole(text string) bool { return leastPlaces(text) == 0 }
 
@@ -263,8 +286,8 @@ func numericLiteral(text, needed string) (string, error) {
 	switch text = exact.FloatString(scale); {
 	case scale == 0 && (needed == wideInteger || needed == "UHUGEINT" && exact.Sign() >= 0):
 		return sqltext.Quote(text) + "::" + needed, nil
-	case whole+scale <= maxDigits:
-		return fmt.Sprintf("%s::DECIMAL(%d,%d)", sqltext.Quote(text), max(1, whole+scale), scale), nil
+	case whole+scale <= maxDigits: // without a digit before the point, DuckDB would spell 0.25 as .25
+		return fmt.Sprintf("%s::DECIMAL(%d,%d)", sqltext.Quote(text), min(maxDigits, max(1, whole)+scale), scale), nil
 	case scale == 0:
 		return sqltext.Quote(text) + "::HUGEINT", nil
 	}

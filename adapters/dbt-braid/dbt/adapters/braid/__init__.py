@@ -1,7 +1,7 @@
 """dbt's adapter for braid, over the Postgres protocol.
 
 dbt-postgres swaps a model in by two renames in a transaction. Braid has no transactions, but it can
-replace a table in one statement, so this adapter does that, and never sends BEGIN.
+replace a table in one statement, so this adapter does that, and never sends BEGIN itself.
 """
 
 from dbt.adapters.base import AdapterPlugin

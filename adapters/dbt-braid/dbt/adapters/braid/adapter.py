@@ -1,12 +1,13 @@
 import re
 from collections.abc import Callable, Mapping
 from decimal import Decimal
+from functools import partial
 from typing import Any
 
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.braid.connections import BraidConnectionManager, logger
-from dbt.adapters.braid.redirect import Redirect
+from dbt.adapters.braid.hooks import Model
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtRuntimeError
 
@@ -47,6 +48,7 @@ class BraidAdapter(SQLAdapter):
         has_offsets = any(value.utcoffset() is not None for value in agate_table.columns[col_idx].values_without_nulls())
         return "timestamp with time zone" if has_offsets else "timestamp without time zone"
 
+    @available
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "delete+insert", "merge", "insert_overwrite", "microbatch"]
 
@@ -77,36 +79,59 @@ class BraidAdapter(SQLAdapter):
         return breaches + [f"{name} is missing from the contract" for name in types]
 
     @available
-    def redirect(self, model: BaseRelation, staged: BaseRelation, put_off: list[str], caller: Callable[[], str]) -> str:
-        """Runs the body of a call block with a staged table in a model's place."""
-        self.connections.local.redirect = Redirect(model, staged, put_off)
-        try:
+    def undeclared_types(self, declared: Mapping[str, Mapping[str, Any]], found: list[BraidColumn]) -> dict[str, str]:
+        """Gives the contract's type for each of its columns that a table lacks, or has with another type."""
+        types, wanted = {self.fold(column.name): column.dtype for column in found}, {}
+        for column in declared.values():
+            if type_ := column.get("data_type"):  # contract_breaches reports one that has none
+                has = types.get(self.fold(column["name"]))
+                own, had, _ = self.types_to_hold(self.Column.translate_type(type_), has or "integer")
+                if has is None or own != had:
+                    wanted[column["name"]] = own
+        return wanted
+
+    @available
+    def with_model(self, relation: BaseRelation, state: str, put_off: list[str], *stage: Any, caller: Callable[[], str]) -> str:
+        """Runs the body of a call block with a model in one of the states of hooks.Model. A hidden one may be given
+        a macro that stages it, and that macro's arguments."""
+        with self.connections.running_hooks_of(Model(relation, state, put_off, partial(*stage) if stage else None)):
             return caller()
-        finally:
-            del self.connections.local.redirect
 
     @available
-    def standing_for(self, relation: BaseRelation) -> str:
+    def standing_for(self, relation: BaseRelation) -> BaseRelation:
         """Gives the name under which the catalog has a relation's present columns."""
-        return self.connections.redirected(f"from {relation}").removeprefix("from ")
+        if not (model := self.connections.model) or not model.is_named(relation):
+            return relation
+        self.connections.stage_if_hidden()
+        return self.staged(relation) if model.state == "staged" else relation
 
     @available
-    def reads_or_writes(self, sql: str, model: BaseRelation) -> bool:
-        return Redirect(model, model.incorporate(path={"identifier": "__dbt_staged"})).changes(sql)
+    def staged(self, relation: BaseRelation) -> BaseRelation:
+        return relation.incorporate(path={"identifier": f"{relation.identifier}__dbt_staged"})
 
     @available
-    def is_plain_template(self, text: str) -> bool:
-        """Says whether some Jinja only fills in names, so that rendering it sends no statement."""
-        return not re.search(r"\{[{%]", PLAIN_EXPRESSION.sub("", text))
+    def text_keeps_its_value(self, text: str, type_: str) -> str:
+        """Gives a condition that holds if a cast loses nothing of a text. The result may be spelled otherwise."""
+        cast = f"cast({text} as {type_})"
+        if re.fullmatch(r"BOOLEAN|UUID|JSON|INTERVAL|BLOB|ENUM\(.*\)", type_):  # the cast itself fails otherwise
+            return f"{cast} is not null"
+        if re.fullmatch(r"DATE|TIMESTAMP(?:TZ)?(?:_\w+| WITH TIME ZONE)?", type_):
+            places = 9 if type_.endswith("_NS") else 6
+            return f"cast({cast} as timestamptz) = cast({text} as timestamptz) and not regexp_matches({text}, '\\.\\d{{{places}}}0*[1-9]')"
+        if type_ == "TIME":
+            return f"{cast} is not null and regexp_full_match(trim({text}), '[\\d:]+(\\.\\d{{1,6}}0*)?')"
+        if re.fullmatch(r"FLOAT|DOUBLE|DECIMAL\(\d+,\d+\)", type_):  # a cast keeps the magnitude, so these are all that can change
+            essence = "trim(regexp_replace({}, '[eE].*|\\D', '', 'g'), '0')"
+        elif type_.endswith(("]", ")")):
+            essence = """regexp_replace({}, '[\\s''"]|\\.0+\\b', '', 'g')"""
+        else:  # a column that began with only NULLs is an integer, and its texts may be codes such as 007
+            essence = "{}"
+        return f"{essence.format(f'cast({cast} as varchar)')} = {essence.format(text)}"
 
     @available
-    def takes_rows_from(self, sql: str, relation: BaseRelation) -> bool:
-        """Says whether some SQL deletes, changes or overwrites rows of a table, or drops or replaces it."""
-        verb = r"delete\s+from|update|merge\s+into|(?:truncate|insert\s+overwrite)(?:\s+table)?"
-        verb += r"|drop\s+(?:table|view)(?:\s+if\s+exists)?|create\s+or\s+replace\s+(?:table|view)"
-        sql = QUOTED_OR_COMMENT.sub(lambda found: found[1] or " ", sql)
-        name = rf"(?:(?:\w+\.)?{re.escape(relation.schema)}\.)?{re.escape(relation.identifier)}"
-        return re.search(rf"\b(?:{verb})\s+{name}(?![\w.])", sql.replace('"', ""), re.IGNORECASE) is not None
+    def tidy_up(self, statement: str) -> None:
+        """Runs a statement whose failure must not fail a model, since that has been published."""
+        self._clear_away([statement])
 
     @available
     def fold(self, name: str) -> str:
@@ -139,9 +164,10 @@ class BraidAdapter(SQLAdapter):
             try:
                 return caller()
             except DbtRuntimeError as error:
-                if TYPES_CHANGED not in str(error):
+                if not TYPES_CHANGED.search(str(error)):
                     raise
-                connection.handle.settings = settings  # the failure has ended the session, and the next needs what the hooks had set
+                self.connections.end_session()
+                connection.handle.settings = settings  # the next session needs what the hooks had set
         return caller()
 
     @available
@@ -150,18 +176,18 @@ class BraidAdapter(SQLAdapter):
         try:
             return caller()
         except Exception:
-            self._undo(list(statements))
-            raise
-
-    def _undo(self, statements):
-        try:
             # A hook may have left a transaction open, or a setting that would stop these.
             self.connections.end_session()
+            self._clear_away(list(statements))
+            raise
+
+    def _clear_away(self, statements):
+        try:
             while statements:
                 self.execute(statements[0])
                 del statements[0]
         except DbtRuntimeError as error:
-            logger.error(f"a failed model could not be cleared away ({error}); its next run does that, as does: {'; '.join(map(str.strip, statements))}")
+            logger.error(f"what a model has left could not be cleared away ({error}); its next run does that, as does: {'; '.join(map(str.strip, statements))}")
 
     @available
     def typed_time(self, expression: object) -> str:
@@ -189,14 +215,12 @@ class BraidAdapter(SQLAdapter):
         return exact_column(column, type_, answer[0][0], values)
 
 
-MOST_WIDENINGS, TYPES_CHANGED = 5, "when this statement was sent, and is now"
+MOST_WIDENINGS, TYPES_CHANGED = 5, re.compile("when this statement was sent, and is now|has other types than when it was created")
 # A column widens only within one of these. So nothing becomes text or gains a time zone, and a decimal stays exact.
 FAMILIES = [re.compile(names, re.DOTALL) for names in (
     r"\w*INT|U?INTEGER|FLOAT|DOUBLE", r"\w*INT|U?INTEGER|DECIMAL\(\d+,\d+\)", r"DATE|TIMESTAMP(?:_\w+)?", r"TIMESTAMP WITH TIME ZONE|TIMESTAMPTZ_NS",
     r"STRUCT\(.*\)", r"MAP\(.*\)", r".*\]",
 )]
-QUOTED_OR_COMMENT = re.compile(r"""((?<!\w)[eE]'(?:\\.|[^'\\])*'|'[^']*'|"[^"]*"|\$(\w*)\$.*?\$\2\$)|--[^\n]*|/\*.*?\*/""", re.DOTALL)
-PLAIN_EXPRESSION = re.compile(r"\{\{\s*(?:[\w.]+|(?:ref|source|var|env_var)\([^(){}]*\))\s*\}\}")
 NUMBER = re.compile(r"(?:\d[\d_]*\.?[\d_]*|\.\d[\d_]*)(?:[eE][+-]?\d{1,3})?")
 EXPONENTIAL = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)[eE][+-]?\d{1,3}(?![\w.])")
 # This finds the integers and decimals in a type as DuckDB spells it, and a decimal's places.

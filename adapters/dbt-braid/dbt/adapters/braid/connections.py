@@ -3,9 +3,10 @@ import os
 import selectors
 import threading
 import uuid
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Optional
+from typing import Any, Optional
 from urllib.parse import quote
 
 import psycopg2
@@ -14,6 +15,7 @@ from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql import SQLConnectionManager
 from dbt_common.exceptions import DbtDatabaseError
 
+from dbt.adapters.braid.hooks import MUST_BE_STAGED, PUT_OFF, Model, statements
 from dbt.adapters.braid.silence import KEEPALIVE, SILENCE_S, watched
 
 logger = AdapterLogger("braid")
@@ -22,6 +24,9 @@ logger = AdapterLogger("braid")
 MOST_RESENDS, RESEND_PAUSE_S = 150, 2
 # A node gives this code if it cannot reach the rest of the cluster.
 UNAVAILABLE = "58000"
+# This is the end of a job that a node has cancelled under braid.cancel_on_disconnect.
+ABANDONED = "is cancelled: its client had gone"
+NOTHING = "select 1"
 
 
 @dataclass
@@ -68,35 +73,73 @@ class BraidConnectionManager(SQLConnectionManager):
             connection, connect=lambda: connect(connection.credentials), logger=logger, retry_limit=3, retryable_exceptions=[psycopg2.OperationalError]
         )
 
+    @property
+    def model(self) -> Model | None:
+        """The model whose hooks this thread is running."""
+        return getattr(self.local, "model", None)
+
+    @contextmanager
+    def running_hooks_of(self, model: Model | None) -> Iterator[None]:
+        outer, self.local.model = self.model, model
+        try:
+            yield
+        finally:
+            self.local.model = outer
+
+    def stage_if_hidden(self) -> None:
+        if (model := self.model) and model.stage and model.state == "hidden":
+            with self.running_hooks_of(None):
+                model.stage()
+            model.state = "staged"
+
     def add_query(self, sql, *args, **kwargs):
-        """Sends the SQL again if its answer is lost. A statement outlives its connection, so a model that gave up would
+        if not (model := self.model) or model.state == "frozen":
+            return self._send(sql, *args, **kwargs)
+        for statement in statements(sql) or [NOTHING]:
+            result = self._send_for(model, statement, *args, **kwargs)
+        return result
+
+    def _send_for(self, model: Model, sql: str, *args: Any, **kwargs: Any) -> Any:
+        try:
+            return self._send(sql, *args, **kwargs)
+        except DbtDatabaseError as error:
+            if PUT_OFF in error.msg:
+                model.put_off.append(sql)
+                return self._send(NOTHING)
+            if MUST_BE_STAGED not in error.msg or model.state != "hidden" or not model.stage:
+                raise
+        self.stage_if_hidden()
+        return self._send_for(model, sql, *args, **kwargs)
+
+    def _send(self, sql: str, *args: Any, **kwargs: Any) -> Any:
+        """Sends the SQL again if its answer is lost. A statement outlives its node, so a model that gave up would
         replace its table later all the same, and without its hooks. With the id, a repeat waits for the first try's job."""
         connection = self.get_thread_connection()
-        sql = self.redirected(sql)
         resend_id, settings = str(uuid.uuid4()), connection.handle.settings
+        # The statements that a hook's transaction holds go with its session, and this one alone would be a part of it.
+        may_resend, model = not in_transaction(connection.handle), self.model.setting() if self.model else ""
         for attempt in range(MOST_RESENDS + 1):
             try:
                 with self.exception_handler(sql):
                     if attempt or connection.handle.closed:
                         reconnect(connection, settings)
                     with watched(connection.handle.fileno()):
-                        connection.handle.cursor().execute("set braid.resend_id = %s", [resend_id])
+                        connection.handle.cursor().execute("set braid.resend_id = %s; set braid.model = %s", [resend_id, model])
                         result = super().add_query(f"{self.signature()} {sql}", *args, **kwargs)
                         # They are read now, since the node may be gone when the next statement needs them.
                         connection.handle.settings = settings_of(connection.handle)
                 return result
             except DbtDatabaseError as error:
-                if not connection.handle.closed and getattr(error.__cause__, "pgcode", None) != UNAVAILABLE:
+                if attempt and ABANDONED in error.msg:  # the first node took the lost connection for dbt's end
+                    resend_id = str(uuid.uuid4())
+                elif not connection.handle.closed and getattr(error.__cause__, "pgcode", None) != UNAVAILABLE:
                     raise
-                if not attempt:
+                if not attempt and may_resend:
                     logger.warning(f"{connection.name} has lost its node, and is trying again: {error.msg}")
-                if attempt == MOST_RESENDS or self.cancelled.wait(RESEND_PAUSE_S):
+                if attempt == MOST_RESENDS or not may_resend or self.cancelled.wait(RESEND_PAUSE_S):
                     raise DbtDatabaseError(
                         f"{error.msg}\nIt is not known whether the statement has taken effect, or will; look for it in `braid jobs`, and run the model again"
                     ) from error
-
-    def redirected(self, sql: str) -> str:
-        return self.local.redirect.apply(sql) if hasattr(self.local, "redirect") else sql
 
     def signature(self) -> str:
         """A comment that names the model in the history of jobs."""
@@ -132,19 +175,24 @@ class BraidConnectionManager(SQLConnectionManager):
         known = psycopg2.extensions.string_types.get(type_code)
         return known.name if known else str(type_code)
 
-    # Each statement takes effect by itself.
-
     def begin(self):
-        pass
+        """Each statement takes effect by itself."""
 
     def commit(self):
-        pass
+        """Ends a transaction that a hook or a header has begun. The node holds its statements until then."""
+        connection = self.get_thread_connection()
+        if connection.state == ConnectionState.OPEN and in_transaction(connection.handle):
+            self._send("commit")
 
 
 class Session(psycopg2.extensions.connection):
     # These are the settings that its last statement left.
     settings = frozenset()
     is_ready = False
+
+
+def in_transaction(handle: Session) -> bool:
+    return not handle.closed and handle.get_transaction_status() != psycopg2.extensions.TRANSACTION_STATUS_IDLE
 
 
 def wait(handle: Session) -> None:
@@ -169,7 +217,8 @@ def connect(c):
         try:
             handle = psycopg2.connect(
                 dbname=c.database, user="dbt", host=host, port=port, password=c.password, sslmode=c.sslmode, sslrootcert=c.sslrootcert,
-                options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial}", connection_factory=Session, **KEEPALIVE,
+                options=f"-c TimeZone={c.time_zone} -c braid.allow_partial={c.allow_partial} -c braid.cancel_on_disconnect=on",
+                connection_factory=Session, **KEEPALIVE,
             )
         except psycopg2.OperationalError as error:
             failures.append(f"{host}:{port}: {str(error).strip()}")

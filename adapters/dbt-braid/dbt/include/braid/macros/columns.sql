@@ -1,20 +1,21 @@
 {# A table's columns are changed by writing it again. #}
 
 {% macro braid__alter_relation_add_remove_columns(relation, add_columns, remove_columns) %}
-  {% set query %}
-    select * {% if remove_columns %}exclude ({{ remove_columns | map(attribute='quoted') | join(', ') }}){% endif %}
+  {% set columns %}
+    * {% if remove_columns %}exclude ({{ remove_columns | map(attribute='quoted') | join(', ') }}){% endif %}
     {%- for column in add_columns or [] %}, cast(null as {{ column.dtype }}) as {{ column.quoted }}{% endfor %}
-    from {{ relation }}
   {% endset %}
   {% if add_columns or remove_columns %}
-    {% do run_query(braid_create('table', relation, query)) %}
+    {% do run_query(braid_copy(relation, relation, columns)) %}
   {% endif %}
 {% endmacro %}
 
 {% macro braid__alter_column_type(relation, column_name, new_column_type) %}
-  {% set column = adapter.quote(column_name) %}
-  {% set query %}select * replace (cast({{ column }} as {{ new_column_type }}) as {{ column }}) from {{ relation }}{% endset %}
-  {% do run_query(braid_create('table', relation, query)) %}
+  {% for old in adapter.get_columns_in_relation(relation) if adapter.fold(old.name) == adapter.fold(column_name) %}
+    {% do braid_rewrite(relation, [braid_cast_stored(old, new_column_type)]) %}
+  {% else %}
+    {{ exceptions.raise_compiler_error(relation ~ ' has no column ' ~ column_name) }}
+  {% endfor %}
 {% endmacro %}
 
 {# A snapshot calls this before each MERGE, even if it has no new columns. #}

@@ -5,47 +5,104 @@
   {% set relation = this.incorporate(type='table') %}
   {% set strategy = adapter.get_incremental_strategy_macro(context, config.get('incremental_strategy') or 'default') %}
   {% set existing = load_cached_relation(this) %}
-  {% if existing is none or existing.is_view or should_full_refresh() %}
+  {# dbt retry repeats --full-refresh for the first failed batch of a microbatch model, which would replace those that succeeded. #}
+  {% if existing is none or existing.is_view or should_full_refresh() and not config.model.previous_batch_results %}
     {{ return(braid_replace('table', sql)) }}
   {% endif %}
 
   {% do braid_check_config() %}
   {% do braid_run_pre_hooks() %}
   {% do braid_revoke_others(relation) %}
-  {% if braid_post_hooks_may_read() or braid_loses_values(relation, sql) %}
-    {% call(staged, put_off) braid_stage(relation, grown=existing) %}
+  {% set put_off = braid_put_off_grants() %}
+  {% if braid_loses_values(relation, sql) or braid_may_break_contract(relation) %}
+    {% call(staged) braid_stage(relation, grown=existing) %}
       {% do braid_grow(staged, strategy) %}
-      {% do braid_run_post_hooks_on(staged, put_off) %}
+      {% do braid_run_post_hooks_on_staged(put_off) %}
     {% endcall %}
+  {% elif braid_has_post_hooks() %}
+    {% do braid_grow_after_hooks(relation, strategy, put_off) %}
   {% else %}
     {% do braid_grow(relation, strategy) %}
-    {{ run_hooks(post_hooks, inside_transaction=True) }}
   {% endif %}
-  {% do braid_grant(relation) %}
-  {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% do braid_after_publishing(put_off) %}
   {{ return({'relations': [relation]}) }}
 {% endmaterialization %}
 
-{# The statement's job may wait for a load, or list attached files, that widens a source once more. It then fails before it has changed anything. #}
 {% macro braid_grow(relation, strategy) %}
+  {% call(source, columns) braid_with_new_rows(relation) %}
+    {% do braid_run_main(braid_growth(relation, strategy, source, columns)) %}
+  {% endcall %}
+{% endmacro %}
+
+{% macro braid_growth(relation, strategy, source, columns, header=true) -%}
+  {{ header and config.get('sql_header') or '' }}
+  {{ strategy({
+    'target_relation': relation, 'unique_key': config.get('unique_key'), 'temp_relation': source, 'dest_columns': columns,
+    'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
+  }) }}
+{%- endmacro %}
+
+{# Fits a table's columns to the model's query. The body is given that as a subquery, and the columns to fill.
+   A source may widen again before its statement is sent, or while that waits. It then fails before it has changed anything. #}
+{% macro braid_with_new_rows(relation) %}
+  {% set body = caller %}
   {% call adapter.again_if_types_change() %}
     {% set query = braid_under_contract('table', this, sql) %}
-    {% set columns, checks = braid_apply_schema_changes(relation, query) %}
-    {% set source = '(\n' ~ query ~ '\n)' %}
-    {% do run_query('set braid.fixed_types = on') %}
-    {% call adapter.undo_on_failure([]) %}
-      {% call statement('main') -%}
-        {{ config.get('sql_header') or '' }}
-        {{ strategy({
-          'target_relation': relation, 'unique_key': config.get('unique_key'),
-          'temp_relation': '(select * replace (' ~ checks | join(', ') ~ ') from ' ~ source ~ ')' if checks else source,
-          'dest_columns': columns or adapter.get_columns_in_relation(relation),
-          'incremental_predicates': config.get('predicates') or config.get('incremental_predicates') or [],
-        }) }}
-      {%- endcall %}
+    {% call(view) braid_describe(query) %}
+      {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
+      {% set columns = process_schema_changes(approach, view, relation) %}
+      {% set checks = braid_widen(relation, adapter.get_columns_in_relation(view)) if approach in ['ignore', 'append_new_columns'] %}
+      {% set source = '(\n' ~ query ~ '\n)' %}
+      {% do run_query("set braid.fixed_types = on; set braid.expected_view = '" ~ view.schema ~ '.' ~ view.identifier ~ "'") %}
+      {% do body(
+        '(select * replace (' ~ checks | join(', ') ~ ') from ' ~ source ~ ')' if checks else source,
+        columns or adapter.get_columns_in_relation(relation)
+      ) %}
+      {% do adapter.tidy_up('reset braid.fixed_types; reset braid.expected_view') %}
     {% endcall %}
-    {% do run_query('set braid.fixed_types = off') %}
   {% endcall %}
+{% endmacro %}
+
+{# A post-hook may fail, so it runs before the model changes. It may also consume the model's source, so the new rows are computed
+   first, into a table of their own. To stage the model costs a copy of it, which is made only when a hook turns out to use it. #}
+{% macro braid_grow_after_hooks(relation, strategy, put_off) %}
+  {% set rows = relation.incorporate(path={'identifier': relation.identifier ~ '__dbt_rows'}) %}
+  {% set run = {'relation': relation, 'strategy': strategy, 'rows': rows} %}
+  {% call adapter.undo_on_failure([get_drop_sql(rows), get_drop_sql(adapter.staged(relation))]) %}
+    {% call(source, columns) braid_with_new_rows(relation) %}
+      {# The table reads the model, and so is as closed as that. To revoke its name would close the model to its grantees too. #}
+      {% do braid_run_main((config.get('sql_header') or '') ~ '\ncreate or replace table ' ~ rows ~ ' as select * from ' ~ source
+        ~ ' where not exists (from ' ~ relation ~ ' where false)') %}
+      {% do run.update(columns=columns) %}
+    {% endcall %}
+    {% set growth = braid_growth(relation, strategy, rows, run.columns, header=false) %}
+    {% if braid_may_fail(growth, rows) %}
+      {% do braid_stage_new_rows(run) %}
+    {% endif %}
+    {% call adapter.with_model(this, 'staged' if run.get('version') else 'hidden', put_off, braid_stage_new_rows, run) %}
+      {% do braid_run_hooks(post_hooks, true) %}
+    {% endcall %}
+    {% do braid_publish_staged(relation, run.version) if run.get('version') else braid_run_main(growth) %}
+  {% endcall %}
+  {% do adapter.tidy_up(get_drop_sql(rows)) %}
+{% endmacro %}
+
+{% macro braid_stage_new_rows(run) %}
+  {% set staged = adapter.staged(run.relation) %}
+  {% do run.update(version=braid_begin_staged(staged, run.relation)) %}
+  {% do braid_run_main(braid_growth(staged, run.strategy, run.rows, run.columns, header=false)) %}
+{% endmacro %}
+
+{# Says whether the strategy's statement may fail on these rows, which hooks should not have run before. It fails if that cannot be bound. #}
+{% macro braid_may_fail(growth, rows) %}
+  {% set strategy, key = config.get('incremental_strategy') or 'merge', config.get('unique_key') %}
+  {% if strategy not in adapter.valid_incremental_strategies() %}
+    {{ return(true) }}
+  {% endif %}
+  {% do run_query('explain ' ~ growth) %}
+  {{ return(strategy == 'merge' and key and run_query(
+    'select 1 from ' ~ rows ~ ' group by ' ~ braid_keys({'unique_key': key}) | join(', ') ~ ' having count(*) > 1 limit 1'
+  ) | length > 0) }}
 {% endmacro %}
 
 {# The body is given a view of the query, which shows its columns without running it. #}
@@ -57,7 +114,7 @@
   {% call adapter.undo_on_failure([get_drop_sql(view)]) %}
     {% do body(view) %}
   {% endcall %}
-  {% do run_query(get_drop_sql(view)) %}
+  {% do adapter.tidy_up(get_drop_sql(view)) %}
   {% do adapter.cache_dropped(view) %}
 {% endmacro %}
 
@@ -70,19 +127,6 @@
     {% endcall %}
   {% endif %}
   {{ return(changes.get('target_not_in_source') or changes.get('new_target_types')) }}
-{% endmacro %}
-
-{# Gives the query's columns, unless on_schema_change is ignore, and the checks of braid_widen. #}
-{% macro braid_apply_schema_changes(relation, query) %}
-  {% set approach = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
-  {% set columns, checks = [], [] %}
-  {% call(view) braid_describe(query) %}
-    {% do columns.extend(process_schema_changes(approach, view, relation)) %}
-    {% if approach in ['ignore', 'append_new_columns'] %}
-      {% do checks.extend(braid_widen(relation, adapter.get_columns_in_relation(view))) %}
-    {% endif %}
-  {% endcall %}
-  {{ return((columns, checks)) }}
 {% endmacro %}
 
 {% macro braid__get_incremental_default_sql(args) %}

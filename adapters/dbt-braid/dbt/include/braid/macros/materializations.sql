@@ -4,25 +4,17 @@
   {% for unsupported in ['indexes', 'persist_docs'] if config.get(unsupported) %}
     {{ exceptions.raise_compiler_error('braid has no ' ~ unsupported ~ '; remove that setting') }}
   {% endfor %}
-  {% if config.get('contract') and config.get('contract').enforced and model.resource_type != 'model' %}
+  {% if braid_has_contract() and model.resource_type != 'model' %}
     {{ exceptions.raise_compiler_error('braid enforces the contracts only of models; use tests') }}
   {% endif %}
 {% endmacro %}
 
-{# A hook is rendered only once, since its macros may send statements of their own. #}
+{# Nothing would undo a pre-hook's change to the model if that then failed, so the node refuses one. #}
 {% macro braid_run_pre_hooks() %}
-  {{ run_hooks(pre_hooks, inside_transaction=false) }}
-  {% for hook in pre_hooks if hook.transaction %}
-    {% set rendered = render(hook.sql) | trim %}
-    {% if adapter.takes_rows_from(rendered, this) %}
-      {{ exceptions.raise_compiler_error(
-        'a pre-hook takes rows out of ' ~ this ~ ', and braid has no transaction that would bring them back if the model failed; '
-        ~ 'use the strategy delete+insert or insert_overwrite, or give the hook transaction: false'
-      ) }}
-    {% elif rendered %}
-      {% call statement() %}{{ rendered }}{% endcall %}
-    {% endif %}
-  {% endfor %}
+  {% do braid_run_hooks(pre_hooks, false) %}
+  {% call adapter.with_model(this, 'frozen', []) %}
+    {% do braid_run_hooks(pre_hooks, true) %}
+  {% endcall %}
 {% endmacro %}
 
 {% macro braid_replace(kind, query) %}
@@ -33,23 +25,23 @@
   {% do braid_run_pre_hooks() %}
   {% set query = braid_under_contract(kind, relation, query) %}
   {% do braid_revoke_others(relation) %}
-  {% if post_hooks | selectattr('transaction') | list or existing is not none and existing.type != kind %}
-    {% call(staged, put_off) braid_stage(relation) %}
-      {% do braid_build(staged, query) %}
-      {% do braid_run_post_hooks_on(staged, put_off) %}
+  {% set put_off = braid_put_off_grants() %}
+  {% if braid_has_post_hooks() or existing is not none and existing.type != kind %}
+    {% call(staged) braid_stage(relation) %}
+      {% do braid_run_main(braid_create(kind, staged, query)) %}
+      {% do braid_run_post_hooks_on_staged(put_off) %}
     {% endcall %}
   {% else %}
-    {% do braid_build(relation, query) %}
+    {% do braid_run_main(braid_create(kind, relation, query)) %}
   {% endif %}
-  {% do braid_grant(relation) %}
-  {{ run_hooks(post_hooks, inside_transaction=False) }}
+  {% do braid_after_publishing(put_off) %}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
-{% macro braid_build(relation, query) %}
-  {% call statement('main') -%}
-    {{ braid_create(relation.type, relation, query) }}
-  {%- endcall %}
+{# The statement's sql_header may begin a transaction. #}
+{% macro braid_run_main(sql) %}
+  {% call statement('main') %}{{ sql }}{% endcall %}
+  {% do adapter.commit() %}
 {% endmacro %}
 
 {% macro braid_drop_leftover(relation) %}

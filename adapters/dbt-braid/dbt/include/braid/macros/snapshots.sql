@@ -2,17 +2,26 @@
 
 {% materialization snapshot, adapter='braid' %}
   {% do braid_check_config() %}
-  {% do braid_revoke_others(this) %}
+  {% do braid_run_pre_hooks() %}
   {# The staging table reads the snapshot, and so is as closed as that. To revoke its name would close the snapshot to its grantees too. #}
-  {% if not braid_post_hooks_may_read() %}
-    {{ return(dbt.materialization_snapshot_default()) }}
-  {% endif %}
-  {% set relation = this.incorporate(type='table') %}
-  {% call(staged, put_off) braid_stage(relation, grown=load_cached_relation(this)) %}
-    {% call adapter.redirect(this, staged, put_off) %}
-      {% do dbt.materialization_snapshot_default() %}
+  {% do braid_revoke_others(this) %}
+  {% set relation, put_off, hooks = this.incorporate(type='table'), braid_put_off_grants(), post_hooks | list %}
+  {# dbt's materialization would run the hooks too, at the wrong times. #}
+  {% do pre_hooks.clear() %}
+  {% do post_hooks.clear() %}
+  {% if hooks | selectattr('transaction') | list %}
+    {% call(staged) braid_stage(relation, grown=load_cached_relation(this)) %}
+      {% call adapter.with_model(this, 'staged', []) %}
+        {% do dbt.materialization_snapshot_default() %}
+      {% endcall %}
+      {% do post_hooks.extend(hooks) %}
+      {% do braid_run_post_hooks_on_staged(put_off) %}
     {% endcall %}
-  {% endcall %}
+  {% else %}
+    {% do dbt.materialization_snapshot_default() %}
+    {% do post_hooks.extend(hooks) %}
+  {% endif %}
+  {% do braid_after_publishing(put_off) %}
   {{ return({'relations': [relation]}) }}
 {% endmaterialization %}
 
