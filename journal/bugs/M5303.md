@@ -20,7 +20,7 @@ With autocommit the same statement gives DuckDB's rows. A `JSON[]` that has a JS
 
 ## The fix
 
-The query that computes a value's text also casts it back, unless the type is a plain one, and fails if that gives another value (`textOf`). So no list of unsafe types is needed.
+The query that computes a value's text also casts it back, unless the type is a plain one, and fails if that gives another value (`textOf`). So no list of unsafe types is needed. JSON within a list or a struct is compared without its spaces, which it may lose.
 
 ## What it cost
 

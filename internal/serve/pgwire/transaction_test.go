@@ -202,12 +202,14 @@ func testATableChangesBeforeCommit(t *testing.T, c *labtest.Cluster, conn, other
 func testValuesThatTextWouldChange(t *testing.T, c *labtest.Cluster, conn, _ *pgx.Conn) {
 	for _, v := range [][2]string{
 		{"VARIANT", "42"}, {"VARIANT", "{'kg': 7}"}, {"UNION(n INTEGER, s VARCHAR)", "42"}, {"UNION(n INTEGER, s VARCHAR)[]", "[7]"},
-		{"JSON[]", `['"1"'::JSON]`},
+		{"JSON[]", "['1'::JSON, NULL]"},
 	} {
 		c.Must(execAll(c.Context(), conn, "CREATE OR REPLACE TABLE odd (v "+v[0]+")"))
 		wantError(t, execAll(c.Context(), conn, "BEGIN; INSERT INTO odd VALUES ("+v[1]+"); COMMIT"), "22000", "unchanged")
 		wantText(t, conn, "SELECT count(*) FROM odd", "0")
 	}
+	c.Must(execAll(c.Context(), conn, `BEGIN; CREATE TABLE kept (v JSON[]); INSERT INTO kept VALUES (['"1"'::JSON, '{"a": 1}']); COMMIT`))
+	wantText(t, conn, "SELECT to_json(v) FROM kept", `["1",{"a":1}]`)
 }
 
 func testCopyAsPostgresReadsIt(t *testing.T, c *labtest.Cluster, conn, _ *pgx.Conn) {

@@ -200,15 +200,19 @@ func refuseRounded(column piece.Column, text string) error {
 }
 
 // textOf gives SQL for the text of a value in a column's type. Unless that is a plain type, the SQL fails if a cast would not give
-// the value back, as for a number in a VARIANT or a UNION, or a string in a list of JSON.
+// the value back, as for a number in a VARIANT or a UNION.
 func textOf(sql string, column piece.Column) string {
 	typed := fmt.Sprintf("CAST(%s\nAS %s)", sql, column.Type)
 	if family, _ := familyOf(column.Type); family != "" || column.Type == "BLOB" {
 		return "CAST(" + typed + " AS VARCHAR)"
 	}
 	refusal := sqltext.Quote("a value for the column " + column.Name + " cannot wait for COMMIT unchanged; insert it with autocommit")
-	return fmt.Sprintf("list_transform([%s], lambda v: CASE WHEN TRY_CAST(v::VARCHAR AS %s) IS NOT DISTINCT FROM v THEN v::VARCHAR ELSE error(%s) END)[1]",
-		typed, column.Type, refusal)
+	back, own := "TRY_CAST(v::VARCHAR AS "+column.Type+")", "v"
+	if sqltext.Has(column.Type, "JSON") { // whose spaces the cast takes out
+		back, own = "json(to_json("+back+"))", "json(to_json(v))"
+	}
+	return fmt.Sprintf("list_transform([%s], lambda v: CASE WHEN %s IS NOT DISTINCT FROM %s THEN v::VARCHAR ELSE error(%s) END)[1]",
+		typed, back, own, refusal)
 }
 
 func (u *upload) compute(row []*string, place int, sql string) error {
