@@ -29,7 +29,6 @@ Rare waits, slow cases and reports without a reproduction, as they stood at disk
 - Without `--skip-loaded`, a partition that was compacted in a moved folder can count twice, if the command offers no other moved file. Load it with `--replace`.
 - Jobs do not wait for a small file that `--append --skip-loaded` refused as equal to a loaded one. The load exits with 3.
 - Several backups at once can fill a member's disk, since each checks for room by itself.
-- A node that cannot write the folder of its certificates warns, and cannot then tell that its ledger's disk is an older copy.
 - Flight SQL clients, and Postgres drivers without keepalives, do not notice a node that dies in silence.
 - If a revert takes away a file that a failed load still owed, jobs get a warning, and do not wait. Load the day again.
 - Under `--date-format %Y%m%d`, a new column of ids between 18000101 and 21991231 can pass for dates. Give it a `--type`.

@@ -52,6 +52,16 @@ A site has at most five members, so a cluster of seven sites pays about half a c
 - If one of two founders died before the first election, the other would not go on alone, since it was marked as still catching up. A founder no longer is.
 - A new epoch first took only the old copy's database, which lacks the last tenth of a second. It now replays that copy's log too.
 
+## Proving a survivor whole
+
+At first only one of two voters could go on without a new epoch, and only by the ledger's record of them. That held jobs after [M5501](bugs/M5501.md) and [M7002](bugs/M7002.md), though nothing was lost.
+
+| Option | Why, or why not |
+|---|---|
+| Never go from three voters to two unless the ledger can record it | A dark site of three nodes could then not lose two in turn |
+| **The leader notes the two voters in the log** | The record only proved that the survivor has a write from after the change, and that write can be the note itself. It is withdrawn before each change, since the same two may come back |
+| **An election in which lost voters take part,** by the position that they keep beside their certificates | It is Raft's own rule. It relies on that file never being behind, so a member now stops if it cannot write there ([M7003](bugs/M7003.md)), and a file with an old mark does not count |
+
 ## What is left
 
-Two of a site's three disks that are lost within seconds of each other still begin a new epoch, if the first one's successor was just getting its vote. The survivor then most likely has every write, but would need the others' terms to prove it.
+A survivor that lags by even one write, or whose fellows have lost their certificates' folders too, still begins a new epoch.

@@ -118,3 +118,24 @@ func TestARestoreOwesAllPartitionsForLoadsOfAnEarlierRelease(t *testing.T) {
 	ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
 	f.same(len(ok(log.Read(f.ctx, idOfT())).Owed.Partitions), 1)
 }
+
+func TestASiteRemembersThatItWasDarkUntilItsFailedFirstLoadIsPublished(t *testing.T) {
+	f := setUp(t)
+	ok(0, f.Log.AbandonLoad(f.ctx, ok(f.Log.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{at(1, "day=1", "x")}})).ID))
+	watcher, looks := f.at("a").Log, make(chan bool)
+	watcher.InReach = func() bool {
+		select {
+		case looks <- true:
+		case <-f.ctx.Done():
+		}
+		return true
+	}
+	go watcher.WatchReach(f.ctx)
+	unanswered, cancel := context.WithCancel(f.ctx)
+	cancel()
+	for _, hides := range []bool{true, false} {
+		_, _ = <-looks, <-looks // so that one whole look lies between
+		f.same(watcher.MayHideFailures(unanswered), hides)
+		ok(0, f.Log.Publisher.Flush(f.ctx, idOfT()))
+	}
+}

@@ -33,6 +33,32 @@ type claim struct {
 	Followers int // counted only by the lead itself
 	// Content says that it has just heard from its lead.
 	Content bool
+	Keeper  LogKeeper
+}
+
+// A LogKeeper is the only voter of a site's log, as far as a node knows.
+type LogKeeper struct {
+	// Node is empty if the log has several.
+	Node piece.Node
+	// Edition rises with each change of the log's members.
+	Edition uint64
+}
+
+// keeperOf goes by whichever of two nodes has heard more.
+func keeperOf(a, b claim) piece.Node {
+	if a.Keeper.Edition < b.Keeper.Edition {
+		return b.Keeper.Node
+	}
+	return a.Keeper.Node
+}
+
+// ousts reports whether a node must stand aside for this lead, which it cannot reach. The site cannot load, or answer a job,
+// without the keeper of its log, so that one stays, or comes back. Otherwise a node that stands aside goes on doing so.
+func (c claim) ousts(own claim, isAside bool) bool {
+	if keeper := keeperOf(c, own); c.Followers+own.Followers == 0 && (keeper == c.From || keeper == own.From) {
+		return keeper == c.From
+	}
+	return isAside || c.beats(own)
 }
 
 func (c claim) leads() bool { return c.From != "" && c.From == c.Lead.Node }
@@ -57,7 +83,7 @@ func byFitness(a, b Member) int {
 }
 
 func (m *Mesh) claim() claim {
-	c := claim{From: m.Self()}
+	c := claim{From: m.Self(), Keeper: *cmp.Or(m.LogKeeper.Load(), new(LogKeeper))}
 	if r := m.currentLeadership(); r != nil {
 		c.Followers = r.followers()
 	} else {

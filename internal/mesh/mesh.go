@@ -75,6 +75,9 @@ type Config struct {
 
 // A Mesh is one node's connection to all others. It is safe for concurrent use.
 type Mesh struct {
+	// LogKeeper is set by the site's log. It decides between two leads that cannot reach each other.
+	LogKeeper atomic.Pointer[LogKeeper]
+
 	config Config
 	log    *slog.Logger
 	view   *view

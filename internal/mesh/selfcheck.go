@@ -225,7 +225,7 @@ func (m *Mesh) checkRival() {
 		if _, err := m.askHealth(m.ctx, path{rival.Lead.Node}, healthQuestion{}); err != nil {
 			if c := m.askAround(rival); c.leads() && c.Lead.Addr != m.view.address(c.From) && c.From == rival.Lead.Node {
 				m.view.meet(c.Lead) // it has moved, and perhaps this node has too, so that neither could tell the other
-			} else if c.leads() && (aside || c.beats(m.claim())) {
+			} else if c.leads() && c.ousts(m.claim(), aside) {
 				why = fmt.Sprintf("it cannot reach %s, which leads its site; check its routes and its firewall", c.From)
 			}
 		}

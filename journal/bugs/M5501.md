@@ -1,7 +1,7 @@
 # M5501: A dark site of three nodes that loses one disk takes its log for lost, and holds its jobs until an operator acts.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ After the loss, `checkWhole` in internal/ledger/voter/replay.go finds that the l
 
 ## The fix
 
-None yet. The finder proposed this. Do not go from three voters to two, or from one to two, unless the ledger can record it. Or keep the proof of the voters and their revision in the log itself, so that a survivor needs no fresh record.
+The log's leader now notes the voters in the log itself when they become two, so the survivor needs no record in the ledger ([the design](../site-log.md#proving-a-survivor-whole)).
+
+It costs two writes to the log for each change of its voters.
 
 ## The test
 
-`check/bugs/M5501_one_lost_disk_of_three_at_a_dark_site_holds_its_jobs.py`.
+`TestOneOfTwoGoesOnAloneThoughTheLedgerNeverHeardOfTheThirdsRemoval` in internal/ledger/voter, and `check/bugs/M5501_one_lost_disk_of_three_at_a_dark_site_holds_its_jobs.py`.

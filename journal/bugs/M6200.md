@@ -1,7 +1,7 @@
 # M6200: A disk that refuses writes for two seconds is taken for a lost log, and the site's jobs wait for an operator.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -24,8 +24,11 @@ The false verdict also showed, 4 times in 4, when ext4 itself turned read-only u
 
 ## The fix
 
-None yet. The finder proposed this. Call a copy corrupt only on the evidence of bytes that were read, and read them without opening anything for writing. Before a new epoch begins, check each lost copy again.
+`checkApplied` now reads the database without opening it for writing, and keeps the system's error. `findRot` first reads the whole file, so that a read which fails in a mapped page is not taken for damage either.
+One function, `provesNothing`, tells such errors for the check, the succession and the salvage.
+
+It costs nothing.
 
 ## The test
 
-`check/bugs/M6200_disk_that_is_read_only_for_seconds_is_taken_for_a_lost_log.py`.
+`TestADiskThatCannotBeReadIsNotTakenForAnEmptyOne` in internal/ledger/voter has the same rule for a succession, and `check/bugs/M6200_disk_that_is_read_only_for_seconds_is_taken_for_a_lost_log.py`.

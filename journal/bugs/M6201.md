@@ -1,7 +1,7 @@
 # M6201: If a site's two nodes cannot reach each other, the one with the log stands aside, and the site stops.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,8 +23,10 @@ Two choices are made apart. `succeed` in internal/ledger/voter/succession.go giv
 
 ## The fix
 
-None yet. The finder proposed this. The node that holds the log's votes must be the one that stays. Put that before the term in `claim.beats`, and judge again when the log's era changes.
+Each lead's claim now says which node is the log's only voter, as far as it has heard. Of two leads that cannot reach each other and have no followers, that one stays, and comes back if it has stood aside.
+
+It costs a field in the claim.
 
 ## The test
 
-`check/bugs/M6201_node_with_the_only_log_stands_aside_for_one_without.py`.
+`TestOfTwoLeadsThatAreApartTheKeeperOfTheLogStays` in internal/mesh, and `check/bugs/M6201_node_with_the_only_log_stands_aside_for_one_without.py`.

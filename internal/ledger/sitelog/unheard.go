@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"braid/internal/base/ctxtime"
+	"braid/internal/ledger/tabledb"
 )
 
 const (
@@ -21,13 +22,13 @@ func (l *Log) WatchReach(ctx context.Context) {
 	for l.wasDark.Store(true); ctx.Err() == nil; ctxtime.Sleep(ctx, reachEvery) {
 		if !l.InReach() {
 			l.wasDark.Store(true)
-		} else if l.wasDark.Load() && l.answers(ctx) { // the lead then publishes what it has
+		} else if l.wasDark.Load() && l.isHeard(ctx) {
 			l.wasDark.Store(false)
 		}
 	}
 }
 
-// MayHideFailures reports whether the log is down, and has not answered since the site was last cut off.
+// MayHideFailures reports whether the log is down, and may have a failure that it has not published since the site was last cut off.
 func (l *Log) MayHideFailures(ctx context.Context) bool { return l.wasDark.Load() && !l.answers(ctx) }
 
 func (l *Log) answers(ctx context.Context) bool {
@@ -35,4 +36,27 @@ func (l *Log) answers(ctx context.Context) bool {
 	defer cancel()
 	_, _, err := l.Changes(ctx)
 	return err == nil
+}
+
+// isHeard reports whether the ledger has all that the log has to say of the tables for which the site has no grant.
+func (l *Log) isHeard(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	changed, _, err := l.Changes(ctx)
+	if err != nil || len(changed) == 0 {
+		return err == nil
+	}
+	grants, err := l.Publishing.ledger.Grants(ctx)
+	if err != nil {
+		return false
+	}
+	for table, at := range changed {
+		if g, found := grants[table]; found && (g.State != tabledb.GrantEnded || at <= g.Published) {
+			continue
+		}
+		if s, err := l.Publishing.Read(ctx, table); err != nil || s.HasNews() {
+			return false
+		}
+	}
+	return true
 }

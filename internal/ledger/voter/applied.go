@@ -10,6 +10,7 @@ package voter
 // saving it, so after a crash a sound database may be ahead of its log.
 
 import (
+	"encoding/binary"
 	"errors"
 	"expvar"
 	"fmt"
@@ -18,8 +19,8 @@ import (
 	"syscall"
 	"time"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -87,9 +88,8 @@ func checkApplied(dataDir string, noted uint64) error {
 	if end := extent.last.GetIndex(); err == nil && end < noted {
 		return fmt.Errorf("the ledger's log ends at entry %d on this disk, and had reached %d: %s", end, noted, replacedRemedy)
 	}
-	database := backend.NewDefaultBackend(zap.NewNop(), datadir.ToBackendFileName(dataDir))
-	applied, _ := schema.ReadConsistentIndex(database.ReadTx())
-	if err := database.Close(); err != nil {
+	applied, err := appliedIn(datadir.ToBackendFileName(dataDir))
+	if err != nil {
 		return err
 	}
 	// A power cut can undo the rename of a snapshot. Etcd then repeats it, and never starts from a database that is older.
@@ -97,6 +97,20 @@ func checkApplied(dataDir string, noted uint64) error {
 		return fmt.Errorf("the ledger's database is at entry %d on this disk, and had reached %d: %s", applied, noted, replacedRemedy)
 	}
 	return nil
+}
+
+// appliedIn gives the last entry that a database has, or 0 if there is none yet. It opens nothing for writing.
+func appliedIn(database string) (index uint64, _ error) {
+	if info, err := os.Stat(database); err != nil || info.Size() == 0 {
+		return 0, look.UnlessAbsent(err)
+	}
+	err := viewDatabase(database, func(tx *bbolt.Tx) error {
+		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(schema.MetaConsistentIndexKeyName) != nil {
+			index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+		}
+		return nil
+	})
+	return index, err
 }
 
 // A logExtent has a log's latest snapshot, its last entry, which may be that snapshot's, and its last state.

@@ -78,7 +78,7 @@ func runChild(text string) error {
 		return err
 	}
 	digestPath := filepath.Join(filepath.Dir(orders.Dir), digestFile)
-	control := &Control{origin: orders.MemberList.Origin, started: make(chan struct{}), ready: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
+	control := &Control{group: orders.Group, origin: orders.MemberList.Origin, started: make(chan struct{}), ready: make(chan struct{}), digestPath: digestPath, failed: make(chan error, 2)}
 	calls := rpc.NewServer()
 	if err := calls.Register(control); err != nil {
 		return err
@@ -212,6 +212,7 @@ type Control struct {
 	started chan struct{}
 	ready   chan struct{} // closed once the member has caught up
 	origin  Origin
+	group   group
 	// failed ends the process.
 	failed chan error
 
@@ -303,6 +304,12 @@ func (c *Control) Change(step Step, r *Report) (err error) {
 			id = uint64(m.ID)
 		}
 	}
+	isNoted := c.group == siteGroup && (step.Act == promote || step.Act == remove && !step.Member.Learner)
+	if isNoted {
+		if err := c.noteVoters(ctx, nil); err != nil {
+			return err
+		}
+	}
 	switch step.Act {
 	case add:
 		now := time.Now()
@@ -323,6 +330,9 @@ func (c *Control) Change(step Step, r *Report) (err error) {
 	for r.MemberList.Index < committed && err == nil && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 		err = c.Report(struct{}{}, r)
+	}
+	if voters := r.MemberList.voters(); isNoted && err == nil && len(voters) == 2 && ctx.Err() == nil {
+		_ = c.noteVoters(ctx, voters) // without it, only the ledger's record lets either go on alone
 	}
 	return err
 }

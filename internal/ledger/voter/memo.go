@@ -98,18 +98,18 @@ func checkMemo(config Config, seat MemberID, mark, era uint64) error {
 	return nil
 }
 
-// keepMemo syncs a mark to the memo. A node that cannot write there still runs its member.
-func (t *tenure) keepMemo(mark uint64) {
+// keepMemo syncs a mark to the memo.
+func (t *tenure) keepMemo(mark uint64) error {
 	if t.config.MemoDir == "" {
-		return
+		return nil
 	}
-	t.noteMemo(writeMarks(filepath.Join(t.config.MemoDir, MemoFile), marks{t.seat: mark}))
+	return memoError(writeMarks(filepath.Join(t.config.MemoDir, MemoFile), marks{t.seat: mark}))
 }
 
-// noteMemo takes the result of a write to the memo's folder.
-func (t *tenure) noteMemo(err error) {
-	if err != nil && !t.memoFails {
-		t.log.Warn("ledger: only other voters will be able to tell an old disk", "err", err)
+// memoError explains a write to the memo's folder that has failed. A member that went on without it could later pass for current on an old disk.
+func memoError(err error) error {
+	if err != nil {
+		return fmt.Errorf("a member runs only while it can write beside the node's certificates, which is how an old disk is told: %w", err)
 	}
-	t.memoFails = err != nil
+	return nil
 }

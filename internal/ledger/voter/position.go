@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -94,8 +93,7 @@ func (t *tenure) checkPosition() error {
 	if err := syncTree(logIn(t.config.Dir)); err != nil {
 		return err
 	}
-	t.noteMemo(writePosition(t.config.MemoDir, found))
-	return nil
+	return memoError(writePosition(t.config.MemoDir, found))
 }
 
 func positionOfLog(dir string, seat MemberID) (position, error) {
@@ -127,7 +125,6 @@ type notingLog struct {
 	storage.Storage
 	memoDir string
 	at      position
-	failing bool
 }
 
 func (l *notingLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
@@ -138,11 +135,6 @@ func (l *notingLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error
 	if next == l.at {
 		return nil
 	}
-	// As with marks, a node that cannot write there still runs its member.
-	err := writePosition(l.memoDir, next)
-	if err != nil && !l.failing {
-		fmt.Fprintln(os.Stderr, "note the log's position, by which an old disk is told:", err)
-	}
-	l.at, l.failing = next, err != nil
-	return nil
+	l.at = next
+	return memoError(writePosition(l.memoDir, next))
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,18 +27,9 @@ type replayedLog struct {
 	Report
 	// changing says that the doubtful part of the log changes who votes.
 	changing bool
-}
-
-// checkWhole passes if every commit since the record was written has needed this member, and it has all that came before.
-func (r *replayedLog) checkWhole(p prospect, record logRecord, seat MemberID) error {
-	voters := r.MemberList.voters()
-	switch {
-	case len(voters) != 2 || !slices.ContainsFunc(voters, func(m Member) bool { return m.Seat == seat }):
-		return errors.New("it was not one of two voters")
-	case r.changing || !slices.Equal(voters, p.voters()) || !slices.Equal(voters, record.MemberList.voters()) || r.Revision < record.Revision:
-		return errors.New("the voters were changing")
-	}
-	return nil
+	// last is its last entry, and noted has the voters of its votersKey.
+	last  position
+	noted []Member
 }
 
 // replay runs a copy of a stopped member by itself, and writes what that comes to as a new database.
@@ -56,22 +48,22 @@ func replay(t *tenure, dir, database string) (*replayedLog, error) {
 		return nil, err
 	}
 	var replayed replayedLog
-	var end uint64
 	applied, _ := readApplied(filepath.Join(t.config.Dir, appliedFile)) // without it, more of the log is doubtful
-	if err := catchPanic(func() (err error) { end, replayed.changing, err = commitAll(logIn(dir), applied); return err }); err != nil {
+	if err := catchPanic(func() (err error) { replayed.last, replayed.changing, err = commitAll(logIn(dir), applied); return err }); err != nil {
 		return nil, err
 	}
 	memberList, _ := t.known()
 	orders := t.orders(memberList)
 	orders.Dir, orders.Alone = filepath.Join(dir, etcdDir), true
 	var err error
-	if replayed.Report, err = t.applyUpTo(end, orders, sockets); err != nil {
+	if replayed.Report, err = t.applyUpTo(replayed.last.Index, orders, sockets); err != nil {
 		return nil, err
 	}
 	if err := rebuild(databaseIn(dir), database, digest{}); err != nil {
 		return nil, err
 	}
-	return &replayed, nil
+	replayed.noted, err = notedVotersIn(database)
+	return &replayed, err
 }
 
 // checkStopped makes the checks that come before a member's start.
@@ -93,13 +85,28 @@ func (t *tenure) findRot() error {
 		return nil
 	}
 	_, err := positionOfLog(logIn(dir), t.seat)
-	if err = cmp.Or(err, scrubFile(databaseIn(dir), earlier)); err == nil {
+	if err = cmp.Or(err, readThrough(databaseIn(dir)), scrubFile(databaseIn(dir), earlier)); err == nil {
 		err = catchPanic(func() error { return checkApplied(filepath.Join(dir, etcdDir), noted) })
 	}
-	if err == nil || errors.As(err, new(syscall.Errno)) || errors.Is(err, bberrors.ErrTimeout) {
+	if err == nil || provesNothing(err) {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", errRotten, err)
+}
+
+// provesNothing reports whether an error comes from the system, and so says nothing about what a file holds, or whether it exists.
+func provesNothing(err error) bool {
+	return errors.As(err, new(syscall.Errno)) && !errors.Is(err, os.ErrNotExist) || errors.Is(err, bberrors.ErrTimeout)
+}
+
+// readThrough comes before a database is mapped, since a read that fails there looks like a page that points beyond the file.
+func readThrough(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, file)
+	return errors.Join(err, file.Close())
 }
 
 func (t *tenure) applyUpTo(index uint64, orders childOrders, sockets string) (Report, error) {
@@ -119,28 +126,28 @@ func (t *tenure) applyUpTo(index uint64, orders childOrders, sockets string) (Re
 	}
 }
 
-// commitAll marks all of a log as committed, and gives its last index.
+// commitAll marks all of a log as committed, and gives its last entry.
 // What the member had applied is committed, though etcd saves that only with the next entry.
-func commitAll(dir string, applied uint64) (end uint64, changing bool, err error) {
+func commitAll(dir string, applied uint64) (last position, changing bool, err error) {
 	extent, err := extentOfLog(dir)
 	if err != nil {
-		return 0, false, err
+		return last, false, err
 	}
 	log, err := wal.Open(zap.NewNop(), dir, extent.start)
 	if err != nil {
-		return 0, false, err
+		return last, false, err
 	}
 	defer log.Close()
 	_, state, entries, err := log.ReadAll()
 	if err != nil {
-		return 0, false, err
+		return last, false, err
 	}
-	end = extent.last.GetIndex()
+	last = position{Term: extent.last.GetTerm(), Index: extent.last.GetIndex()}
 	changing = slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
 		var change raftpb.ConfChange
 		return e.GetIndex() > max(applied, state.GetCommit()) && e.GetType() != raftpb.EntryNormal &&
 			(proto.Unmarshal(e.GetData(), &change) != nil || change.GetType() != raftpb.ConfChangeAddLearnerNode)
 	})
 	term := max(state.GetTerm(), extent.last.GetTerm())
-	return end, changing, errors.Join(log.Save(&raftpb.HardState{Term: &term, Vote: new(state.GetVote()), Commit: &end}, nil), log.Sync())
+	return last, changing, errors.Join(log.Save(&raftpb.HardState{Term: &term, Vote: new(state.GetVote()), Commit: &last.Index}, nil), log.Sync())
 }

@@ -75,7 +75,7 @@ func StartSiteLog(m *mesh.Mesh, c SiteLogConfig) (*SiteLog, error) {
 	log := slog.New(siteLogHandler{c.Log.Handler()})
 	if c.MemoDir != "" {
 		if err := durable.MakeFolder(c.MemoDir, 0o700); err != nil {
-			log.Warn("only other voters will be able to tell an old disk", "err", err)
+			log.Warn("this node cannot vote", "err", err)
 		}
 	}
 	_ = os.Rename(c.Dir+replacedSuffix, c.Dir) // it is there if takePlace was cut short; this never takes the place of a folder
@@ -93,6 +93,7 @@ func StartSiteLog(m *mesh.Mesh, c SiteLogConfig) (*SiteLog, error) {
 	offer(m, siteGroup, copyMethod, l.describeCopy)
 	offer(m, siteGroup, succeedMethod, l.succeed)
 	offer(m, siteGroup, disownMethod, l.standDown)
+	offer(m, siteGroup, remainMethod, v.giveRemains)
 	return l, nil
 }
 

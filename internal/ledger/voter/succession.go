@@ -4,12 +4,13 @@ package voter
 //
 // If they were two, the survivor's log has every committed write. It commits all that it has, and goes on with the same
 // revisions. The old era cannot commit without it, so nothing is lost, and it does no harm if the other was only cut off.
-// Otherwise most voters must be lost for good. The new era then begins a new epoch too, from the newest copy that is left.
+// Otherwise most voters must be lost for good. Unless the newest copy that is left proves whole (whole.go), it begins a new epoch too.
 //
 // The successor stops its member, builds the next folder beside the old one, claims the era in the ledger, and swaps the folders.
 // Once the next folder is complete, the old member must not run until the ledger has answered, even after a restart.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -36,22 +37,26 @@ var (
 	errCanGoOn    = errors.New("the log's voters may yet go on")
 )
 
-// describeCopy gives the revision of this node's copy, or 0 if it has none that can be read.
+// describeCopy gives the revision of this node's copy, or 0 if it has none or that is corrupt. It fails if it cannot tell.
 func (l *SiteLog) describeCopy(context.Context, *struct{}) (*int64, error) {
 	v := l.voter
 	if !v.seating.TryLock() {
 		return nil, errSucceeding
 	}
 	defer v.seating.Unlock()
-	if child := v.runningChild(); child != nil { // which has locked the file
+	database, _, err := ownCopy(v.config.Dir)
+	if err != nil {
+		return new(int64), unlessNoCopy(err)
+	}
+	if child := v.runningChild(); child != nil && database == databaseIn(v.config.Dir) { // which has locked the file
 		ctx, cancel := context.WithTimeout(v.ctx, greetTimeout)
 		defer cancel()
-		report, _ := child.call(ctx, "Report", struct{}{}) // a new member that cannot start has no copy
-		return &report.Revision, nil
+		report, err := child.call(ctx, "Report", struct{}{})
+		return &report.Revision, err
 	}
-	var revision int64
-	if database, _, err := ownCopy(v.config.Dir); err == nil {
-		revision, _ = revisionOf(database)
+	revision, err := revisionOf(database)
+	if err = cmp.Or(readThrough(database), err); provesNothing(err) {
+		return nil, fmt.Errorf("read the copy of %s: %w", v.mesh.Self(), err)
 	}
 	return &revision, nil
 }
@@ -158,11 +163,11 @@ func (l *SiteLog) buildNext(p prospect, record logRecord, old *tenure) error {
 	origin, database := l.nextOrigin(p.Origin), filepath.Join(work, "database")
 	replayed, err := replay(old, filepath.Join(work, "replay"), database)
 	if err == nil {
-		err = errors.Join(old.checkStopped(), replayed.checkWhole(p, record, old.seat))
+		err = errors.Join(old.checkStopped(), replayed.checkWhole(p, record, old))
 	}
 	var bump uint64
 	if err != nil {
-		if !p.hopeless() || v.ctx.Err() != nil {
+		if !p.hopeless() || v.ctx.Err() != nil || provesNothing(err) {
 			return fmt.Errorf("%w, and this node's copy may lack writes: %w", errAwaitingVoters, err)
 		}
 		v.config.Log.Warn("most voters are lost, so a new epoch begins from a copy that may lack writes", "err", err)
@@ -186,14 +191,16 @@ func (l *SiteLog) buildNext(p prospect, record logRecord, old *tenure) error {
 	return writeSeat(next, member.Seat, MemberList{Origin: origin, Members: []Member{member}})
 }
 
-// salvage makes a database of the node's own copy if that is sound, and else an empty one.
+// salvage makes a database of the node's own copy, or an empty one if it has none or that is corrupt.
 func salvage(dir, database string, made bool) (revision int64, err error) {
 	if !made {
 		own, _, err := ownCopy(dir)
 		if err == nil {
-			err = errors.Join(os.RemoveAll(database), rebuild(own, database, digest{}))
+			err = errors.Join(os.RemoveAll(database), readThrough(own), rebuild(own, database, digest{}))
 		}
-		if err != nil {
+		if provesNothing(err) {
+			return 0, fmt.Errorf("copy this node's database: %w", err)
+		} else if err != nil {
 			return 0, errors.Join(os.RemoveAll(database), writeEmpty(database))
 		}
 	}

@@ -55,8 +55,6 @@ type tenure struct {
 	memory memoryLimit
 	// elected wakes the steward when the member begins to lead.
 	elected chan struct{}
-	// memoFails keeps noteMemo from logging twice a second.
-	memoFails bool
 
 	state  sync.Mutex
 	phase  Phase
@@ -254,9 +252,11 @@ func (t *tenure) orders(memberList MemberList) childOrders {
 
 // runBetweenMarks makes an old disk of every copy from before the member's start and, unless the node crashes, from before its end.
 func (t *tenure) runBetweenMarks(ctx context.Context) error {
+	begin := t.raiseMark
 	if t.mark() == 0 { // it may have no log yet
-		t.keepMemo(0)
-	} else if err := t.raiseMark(); err != nil {
+		begin = func() error { return t.keepMemo(0) }
+	}
+	if err := begin(); err != nil {
 		return err
 	}
 	err := t.run(ctx)
@@ -391,7 +391,7 @@ func (t *tenure) raiseMark() error {
 	took := t.timeMark(func() { err = writeMarks(filepath.Join(t.config.Dir, marksFile), next) })
 	if err == nil {
 		t.set(func() { t.marks[t.seat] = next[t.seat] })
-		took = max(took, t.timeMark(func() { t.keepMemo(next[t.seat]) })) // each write to the log waits for that disk too
+		took = max(took, t.timeMark(func() { err = t.keepMemo(next[t.seat]) })) // each write to the log waits for that disk too
 	}
 	t.set(func() { t.noteMark(took) })
 	return err

@@ -109,6 +109,7 @@ func open(m *mesh.Mesh, config Config) (_ *Voter, _ MemberID, err error) {
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
 	m.AddSitesOf(memberList.nodesEver())
+	v.tellKeeper()
 	return v, seat, nil
 }
 
@@ -160,10 +161,22 @@ func (v *Voter) learn(memberList MemberList) {
 		// A node that was down when a site joined must not take its own for the only one.
 		v.mesh.AddSitesOf(memberList.nodesEver())
 		v.memberList = memberList
+		v.tellKeeper()
 		select {
 		case v.learned <- struct{}{}:
 		default:
 		}
+	}
+}
+
+// tellKeeper lets the mesh know who has the site's log. The caller has the lock.
+func (v *Voter) tellKeeper() {
+	if v.config.group == siteGroup {
+		keeper := mesh.LogKeeper{Edition: v.memberList.edition()}
+		if voters := v.memberList.voters(); len(voters) == 1 {
+			keeper.Node = voters[0].Node
+		}
+		v.mesh.LogKeeper.Store(&keeper)
 	}
 }
 
