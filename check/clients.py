@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import debts
 from answers import HEAVY, PROGRAMS, STATEMENTS, STEADY, job_of
 from history import FOUND_PARTIAL, OUTDATED, REMOVED
 from searches import late_search, named_debt
@@ -116,6 +117,7 @@ class Client:
                 for seen in status["got"]:
                     self.forgo_abandoned(seen["waiting"])
                 self.settle_late_searches(status)
+                debts.take_advice(self, reply["error"])
             return reply
 
         reply = self.insist(

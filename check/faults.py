@@ -44,6 +44,7 @@ class Nemesis:
         self.addresses = {node["name"]: node["address"] for node in listed}
         self.harm = threading.Lock()  # Held while a disk is destroyed, and while the members change.
         self.spoilt_seats = set()  # Members with a flipped bit. They may fail at any time, until they are replaced.
+        self.lost_log_seats = set()  # Members of sites' logs whose disks have been wiped or rewound.
         self.untried = [kind for extra, kinds in PASSING.items() if extra in self.world.extras for kind in kinds]
         self.weights = WEIGHTS | dict.fromkeys(self.untried, 3)
         self.survey()
@@ -96,6 +97,8 @@ class Nemesis:
     def inject(self, fault, **notes):
         began = self.lab.now()
         strike = self.strike_links if fault.links else self.corrupt if fault.verb == "corrupt" else self.strike_nodes
+        if fault.verb in ("wipe", "rewind"):
+            notes["logs_lost"] = self.logs_lost_with(fault.nodes)
         landed, proof = strike(fault)
         if fault.verb in DESTRUCTIVE:
             self.last_harm = time.time()
@@ -168,13 +171,22 @@ class Nemesis:
     def ledger_outlives(self, nodes):
         return 2 * len(self.voters - set(nodes)) > self.seats
 
-    def logs_outlive(self, nodes):
-        """Whether each site that loads keeps enough voters of its own log, by their disks. docs/ledger.md has the sizes."""
-        for site in {node.split("/")[0] for node in nodes} & {*self.world.holders, *self.world.heirs.values(), NEW_SITE}:
-            voters = {node for node in self.world.nodes(site) if self.lab.votes(node, "site-log")}
-            if len(voters) < min(len(self.world.nodes(site)), 3) or 2 * len(voters - set(nodes)) < len(voters):
-                return False
-        return True
+    def logs_lost_with(self, nodes: list[str]) -> list[str]:
+        """Notes that these nodes' disks are about to go, and lists the sites that then lack most voters of their logs."""
+        lost = []
+        for site in sorted({node.split("/")[0] for node in nodes}):
+            files = {node: file for node in self.world.nodes(site) if (file := self.lab.seat_file(node, "site-log"))}
+            self.lost_log_seats |= {files[node]["Seat"] for node in files.keys() & set(nodes)}
+            roll = max((file["Roll"] for file in files.values()), key=lambda roll: (roll["Era"], roll["Index"]), default={"Members": []})
+            voters = {seat["Seat"] for seat in roll["Members"] if not seat["Learner"]}
+            if not voters or 2 * len(voters & self.lost_log_seats) > len(voters):
+                lost.append(site)
+        return lost
+
+    def logs_are_whole(self) -> bool:
+        """Whether each site's log has the voters that docs/ledger.md promises, by their own disks."""
+        sites = [self.world.nodes(site) for site in self.world.sites]
+        return all(sum(self.lab.votes(node, "site-log") for node in nodes) >= min(len(nodes), 3) for nodes in sites)
 
     def ledger_is_whole(self):
         self.survey()
@@ -184,7 +196,7 @@ class Nemesis:
     def is_survivable(self, fault, moving=()):
         """Whether braid promises to survive the loss of these disks, after the losses so far.
 
-        Most voters of the ledger, and of the site's log, must keep theirs. Input needs a sound copy on another node. So does output from before the last
+        Most voters of the ledger must keep theirs. Input needs a sound copy on another node. So does output from before the last
         loss, which may have taken its other copy. Newer output gets no such mercy: it must be on two sites.
         A node that is leaving may be the heir: braid must then not let it go before it has passed its files on.
         Nor does input that is just `moving` here from a draining site need a copy nearby: braid has the one there.
@@ -195,8 +207,7 @@ class Nemesis:
             return True
         if any(set(self.world.nodes(site)) <= set(fault.nodes) for site in self.world.holders):
             return False
-        losses = [*fault.nodes, *self.world.leaving]
-        if fault.verb != "corrupt" and not (self.ledger_outlives(losses) and self.logs_outlive(losses)):
+        if fault.verb != "corrupt" and not self.ledger_outlives([*fault.nodes, *self.world.leaving]):
             return False
         if fault.verb == "rewind" and self.lab.joiners.keys() & set(fault.nodes):
             return False  # It had no disk at time 0.
@@ -322,7 +333,7 @@ class Nemesis:
         staying = [node for node in self.world.nodes() if node not in nodes]
         for node in self.draw.sample(staying, len(staying)):
             has_peer = len(set(self.world.nodes(node.split("/")[0])) - set(nodes)) > 1
-            if has_peer and self.ledger_outlives([node, *nodes]) and self.logs_outlive([node, *nodes]):
+            if has_peer and self.ledger_outlives([node, *nodes]):
                 files = self.dispensable([node, *nodes])
                 if all(may_go for path, may_go in files.items() if path.is_relative_to(self.lab.data(node))):
                     return self.make("wipe node", 2, node)

@@ -280,10 +280,14 @@ class Lab:
         with contextlib.suppress(FileNotFoundError):
             return json.dumps(json.loads((self.data(node) / "ledger" / "seat.json").read_text())["Seat"])
 
-    def votes(self, node, group="ledger"):
+    def seat_file(self, node: str, group: str) -> dict | None:
         try:
-            own = json.loads((self.data(node) / group / "seat.json").read_text())
+            return dict(json.loads((self.data(node) / group / "seat.json").read_text()))
         except FileNotFoundError:
+            return None
+
+    def votes(self, node, group="ledger"):
+        if not (own := self.seat_file(node, group)):
             return False
         return any(seat["Seat"] == own["Seat"] and not seat["Learner"] for seat in own["Roll"]["Members"] or [])
 

@@ -198,12 +198,6 @@ def load_or_seal(client, site, partition, has_rows=True):
     client.ask("seal", "daily", partition, site=site, partition=partition)
 
 
-def forgo_lost_log(client, site):
-    """A wiped site cannot tell which loads it had not published, and holds jobs until it is told that there were none."""
-    for table in client.ask("tables")["got"]:
-        client.ask("forgo", table["name"], site=site, what="forgo of a lost log")
-
-
 def heal(client, site, job, blow):
     """Loads a wiped site's files again from a restored copy: first too few of them, and then all, under a fault."""
     origins = [site, *(at for at, heir in client.world.heirs.items() if heir == site and at in client.world.trips)]

@@ -11,6 +11,7 @@ import ailments
 import archive
 import asking
 import balances
+import debts
 import disks
 import errands
 import folds
@@ -400,7 +401,7 @@ class Run:
     def await_voters(self):
         self.renew_patience()
         self.client.insist(
-            lambda: self.lab.record("voters", self.lab.now(), whole=self.nemesis.ledger_is_whole()),
+            lambda: self.lab.record("voters", self.lab.now(), whole=self.nemesis.ledger_is_whole() and self.nemesis.logs_are_whole()),
             lambda entry: entry["whole"],
         )
 
@@ -441,7 +442,9 @@ class Run:
         self.survivors = [node for node in self.world.nodes() if seconds or not node.startswith(site)]
         self.renew_patience()
         if seconds:
-            loaders.forgo_lost_log(self.client, site)
+            if site in self.world.holders:
+                debts.demand_wait(self.client, site)
+            debts.forgo_lost_log(self.client, site)
         self.read_all()
         history = self.history()
         if not any(history.is_doomed(job) for _, job in history.table_states[-1].tables.values()):

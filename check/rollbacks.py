@@ -65,17 +65,17 @@ def upgrade(client: Any, nemesis: Any, renew_patience: Callable[[], None], binar
     client.ask("declare", TABLE, "--watermark", "seen_at")
     for site in client.world.homes():
         client.ask("load", TABLE, "--through", f"{day(1)}T00:00", site=site, what="through", day=day(0))
-    read_while_repeating(client, calls, renew_patience, forgo=any(MISMATCH in call["error"] for call in calls))
+    read_while_repeating(client, calls, renew_patience, {call["site"] for call in calls if MISMATCH in call["error"]})
 
 
-def read_while_repeating(client: Any, calls: list[dict], renew_patience: Callable[[], None], forgo: bool) -> None:
-    """The first job may wait for the remedy. The second must have every lot."""
+def read_while_repeating(client: Any, calls: list[dict], renew_patience: Callable[[], None], refusing: set[str]) -> None:
+    """The first job may wait for the repeats, which must be all that it needs, unless a site has refused an earlier release's loader."""
     with ThreadPoolExecutor() as pool:
         renew_patience()
         early = pool.submit(read, Client(client.lab, client.shift, f"early {client.name}"), 0, 0)
         time.sleep(OUTAGE_S)
         repeat(client, calls, renew_patience)
-        for site in client.world.homes() * forgo:
+        for site in sorted(refusing):
             client.ask("forgo", TABLE, site=site)
         early.result()
     renew_patience()
@@ -102,4 +102,4 @@ def restore(client: Any, nemesis: Any, renew_patience: Callable[[], None]) -> No
         nemesis.inject(nemesis.make("cut site", 2 * OUTAGE_S, draw.choice(client.world.homes())))
         time.sleep(2 * OUTAGE_S + draw.uniform(0, 10))
 
-    read_while_repeating(client, try_lots(client, go_back), renew_patience, forgo=True)
+    read_while_repeating(client, try_lots(client, go_back), renew_patience, set())

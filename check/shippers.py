@@ -1,12 +1,12 @@
 """Shippers that feed a table with a watermark and a copy by key, and the jobs that read it. streams.py judges them."""
 
 import datetime
-import re
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import debts
 import restarts
 from clients import ENDED, Client, Shift
 from history import UNFOLLOWED
@@ -19,7 +19,6 @@ SHIPPERS, LOTS_EACH = 3, 2  # Of a day at a site.
 LATE_SHIPPERS = 6
 CALM_NIGHTS = 5  # At most.
 DARK_S = 15
-PASSED_OVER = re.compile(rf"at site (\w+), this site passed over files as loaded while it was cut off.*?`braid forgo {TABLE} (day=[\d-]+)`")
 READS = {"direct": ["sql", UNFOLLOWED + "FROM {}"], "job": ["sql", UNFOLLOWED + "FROM {} ORDER BY ALL"], "download": ["get", "{}", "-"]}
 
 
@@ -75,12 +74,11 @@ def ship_late(client: Any) -> None:
 
 
 def await_read(client: Any, job: str) -> dict:
-    """A site that passed over a repeated lot in the dark, beside a drop, asks for `braid forgo`. No dropped lot is ever repeated, so none is owed."""
+    """No dropped lot is ever repeated, so a dark site that passes over lots never comes to owe one."""
 
     def wait() -> dict:
         reply = client.lab.call(client.site(), "wait", job, "--timeout", "6s", what="write")
-        for site, partition in PASSED_OVER.findall(reply["error"]):
-            client.lab.call(site, "forgo", TABLE, partition)
+        debts.take_advice(client, reply["error"])
         return reply
 
     return client.insist(wait, lambda reply: reply["exit"] == 3 or any(seen["state"] in ENDED for seen in reply["got"]))

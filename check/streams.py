@@ -46,7 +46,7 @@ class Lot:
 def lots(history: History) -> dict[int, Lot]:
     found = {}
     for plan in history.all("lot"):
-        came = earliest([call for call in history.all("ship", lot=plan["lot"], exit=0) if not may_be_forgotten(history, call)], "ended")
+        came = earliest(history.all("ship", lot=plan["lot"], exit=0), "ended")
         found[plan["lot"]] = Lot(plan["lot"], plan["site"], plan["day"], plan["kind"], plan["began"], came)
     for lot in found.values():
         drops = history.all("unship", lot=lot.number)
@@ -54,11 +54,6 @@ def lots(history: History) -> dict[int, Lot]:
         ends += [(other.may_come, other.came) for other in found.values() if replaces(other, lot)]
         lot.may_go, lot.went = (min((end[edge] for end in ends), default=math.inf) for edge in (0, 1))
     return found
-
-
-def may_be_forgotten(history: History, call: dict) -> bool:
-    """Whether it was confirmed between a backup and its restore."""
-    return any(span["began"] < call["ended"] and call["began"] < span["ended"] for span in history.all("restored"))
 
 
 def replaces(new: Lot, old: Lot) -> bool:

@@ -86,15 +86,14 @@ class Streams(Record):
         self.read(1)
         self.expect(ONCE)
 
-    def test_a_restore_may_forget_only_what_came_after_its_backup(self):
+    def test_no_job_may_lack_a_lot_that_a_restore_has_forgotten(self):
         self.ship(1)
         backup = len(self.entries)
         self.ship(2)
         self.add("restored", exit=0)
         self.entries[-1]["began"] = backup
-        self.read(1)
+        self.read(1, 2)
         self.expect()
-        self.add("ship", lot=2, exit=0)
         self.read(1)
         self.expect(ONCE)
 

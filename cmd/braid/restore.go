@@ -21,7 +21,8 @@ Stop every node, run this on one of them, start that one, then start the rest.
 The node becomes the only voter, and the other sites get new ones. Tables and
 outputs that the backup names can be read again. Braid keeps the files of the
 newest backup for 8 days; an older one lacks what was dropped or replaced since.
-What was loaded, published or revoked after the backup is forgotten. So is the
+Jobs wait for the files that were loaded after the backup, unless their site has
+kept them. What was published or revoked since is forgotten. So is the
 move of a retired site's rows to its heir: make a new backup after a site has left.
 
 With --own-copy, the ledger goes on from the copy that this node kept as a member.

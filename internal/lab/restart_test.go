@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"braid/internal/base/piece"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
@@ -103,6 +104,9 @@ func TestWorkForAForgottenPinDoesNotCount(t *testing.T) {
 
 	c.Data = c.Data[:backedUp]
 	c.Load("b", "t/day="+today, rows(1000, 4))
+	for _, site := range []piece.Site{"a", "b"} { // each has lost its log, and cannot tell what it had loaded
+		c.Do(site, "forgo", "t")
+	}
 	c.Check(job)
 }
 

@@ -5,6 +5,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -176,8 +177,10 @@ func (l *SiteLog) newestCopy(ctx context.Context) (piece.Node, error) {
 			defer mu.Unlock()
 			if err == nil && *revision > newest {
 				best, newest = node, *revision
+			} else if err != nil {
+				return fmt.Errorf("ask %s for its copy: %w", node, err)
 			}
-			return err
+			return nil
 		})
 	}
 	err := asking.Wait()

@@ -56,7 +56,7 @@ func (l *SiteLog) describeCopy(context.Context, *struct{}) (*int64, error) {
 	}
 	revision, err := revisionOf(database)
 	if err = cmp.Or(readThrough(database), err); provesNothing(err) {
-		return nil, fmt.Errorf("read the copy of %s: %w", v.mesh.Self(), err)
+		return nil, fmt.Errorf("read %s: %w", database, err)
 	}
 	return &revision, nil
 }

@@ -86,8 +86,7 @@ func TestADiskThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	if _, err := salvage(dir, filepath.Join(t.TempDir(), "database"), false); !errors.Is(err, syscall.EISDIR) {
 		t.Errorf("a new epoch would begin from an empty log: %v", err)
 	}
-	s := newSite(t, 1)
-	l := &SiteLog{voter: &Voter{config: Config{Dir: dir}, mesh: s.Mesh("a/0")}}
+	l := &SiteLog{voter: &Voter{config: Config{Dir: dir}}}
 	if revision, err := l.describeCopy(t.Context(), nil); !errors.Is(err, syscall.EISDIR) {
 		t.Errorf("the copy is said to have revision %v: %v", revision, err)
 	}
