@@ -44,7 +44,7 @@ If slices cover only some of those, a job reads the others from the fold by row 
 | `drop --load` of a member | Its site's lead writes the batch again as two loads, and the ordinary drop takes one. The slices of that batch or fold are retired |
 | A load with a replaced partition | It is not folded for the day in which a revert may bring that back. The property test found that a member would otherwise lie in two loads, and that its drop took only one part |
 | `drop --load` of a member, after its batch was healed or partly replaced | It is refused, since the ranges no longer hold |
-| A lost batch or fold | Its files lie with many loaders, so it can seldom be healed. Dropping it holds jobs until `braid forgo`, in the place of the design's `braid lost --owe` |
+| A lost batch or fold | Its files lie with many loaders, so it could seldom be healed, until [M7053](bugs/M7053.md). Dropping it holds jobs until `braid forgo`, in the place of the design's `braid lost --owe` |
 | A fold that a drain has moved | It is one unit at the heir, as any moved load is a new unit |
 
 The members' files may go once the batch is published and no cut reads them. The ledger never hears of a member, so the log keeps that proof, and after a minute only a version that stands for all older ones (`tabledb/life.go`).

@@ -185,7 +185,7 @@ func (p *Publisher) mirror(ctx context.Context, load tabledb.Load) error {
 		return nil
 	}
 	if _, err := p.log.Ledger.Files.Get(ctx, load.ID, file, load.Site); errors.Is(err, tabledb.ErrListLost) {
-		return nil // it must not hold up the loads after it
+		return nil // it must not hold up the loads after it; the other sites fetch it once a holder is back (lists.Mirror)
 	}
 	if err := p.log.Ledger.Files.Mirror(ctx, load.ID, file); err != nil {
 		return fmt.Errorf("copy the list of the files of %s to a second site: %w", load.ID, err)

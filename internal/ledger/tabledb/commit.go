@@ -219,7 +219,7 @@ func (s Staged) CommitIn(t *Txn) (load Load, err error) {
 		return load, err
 	}
 	if len(p.Heals) > 0 {
-		load, err = t.swapHealed(h, load, p.Heals)
+		load, err = t.commitHeal(h, s)
 	} else if err = s.checkStillNew(t.Ctx, t.Ledger, h, revised[0].GetModRevision(), func(Load) bool { return false }); err == nil && len(p.Replace) > 0 {
 		err = t.swapReplaced(h, load, p.Replace)
 	}
@@ -294,7 +294,7 @@ func (l *Ledger) sourcesToRecord(ctx context.Context, h History, open Load, sour
 		if err != nil {
 			return nil, err
 		}
-		return l.healedSources(ctx, lost, sources)
+		return l.healedSources(ctx, h, lost, sources)
 	case len(open.Pending.Replace) > 0:
 		named := open.Pending.Replace
 		notes, err := l.tombstonesOf(ctx, h.Latest().within(open.Site, named...), sources, h.types(), named)

@@ -6,7 +6,6 @@ package tabledb
 // the new for new rows. A fold lists the units that it was made of, so the slices and copies of those stay in use.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,25 +126,6 @@ func (m Merges) Fold(ctx context.Context, h History, id piece.Owner, loads []Loa
 	return m.swap(ctx, h.Id, loads, fold)
 }
 
-// Holder finds the merged load of a table that has a member. It reads the lists of those that came after the member began, the oldest first.
-func (m Merges) Holder(ctx context.Context, t Table, member piece.Owner) (_ Load, found bool, unread error) {
-	all := slices.Concat(t.Loads, t.Replaced)
-	if TableOfLoad(member) != TableID(t.Name) || slices.ContainsFunc(all, func(l Load) bool { return l.AnswersTo(member) }) {
-		return Load{}, false, nil
-	}
-	later := Except(all, func(l Load) bool { return l.Members == 0 || l.FirstVersion() <= versionIn(member) })
-	slices.SortFunc(later, func(a, b Load) int { return cmp.Compare(a.FirstVersion(), b.FirstVersion()) })
-	isHealed := func(l Load) bool { return l.Healed } // it may have only some of the member, and must not be passed over for the rest
-	for _, load := range slices.Concat(Except(later, func(l Load) bool { return !isHealed(l) }), Except(later, isHealed)) {
-		sources, err := m.Ledger.Sources(ctx, load)
-		if slices.ContainsFunc(sources, func(s Source) bool { return s.Fingerprint.Member != nil && s.Fingerprint.Member.ID == member }) {
-			return load, true, nil
-		}
-		unread = cmp.Or(unread, err)
-	}
-	return Load{}, false, unread
-}
-
 // owingMembers has jobs wait after the drop of a whole batch or fold, as when its splits are lost. Its files lie with many
 // loaders, and the first that loads again must not pass for all of them.
 func (h Head) owingMembers(dropped Load, lost Losses) Head {
@@ -166,30 +146,6 @@ func (h History) refuseFolded(id piece.Owner) error {
 		}
 	}
 	return nil
-}
-
-// Separate makes a member a load of its own again, which answers to its id. The two ids are of open loads of BeginEmpty, for the member and the rest.
-func (m Merges) Separate(ctx context.Context, h History, holder Load, member piece.Owner, own, rest piece.Owner) error {
-	if record, _ := h.Load(holder.ID); holder.Healed || record.hasReplaced() {
-		return fmt.Errorf("%w: %s has been merged into %s, which has been healed or partly replaced since, so its rows cannot be told apart; "+
-			"load its partition again with --replace, or `%s` and load the other files again", core.ErrInvalid, member, holder.ID, DropCommand(h.Name, LoadPartition{Load: holder.ID}))
-	}
-	alone, err := m.build(ctx, h, own, []Load{holder}, func(id piece.Owner) bool { return id == member })
-	if err != nil {
-		return err
-	}
-	others, err := m.build(ctx, h, rest, []Load{holder}, func(id piece.Owner) bool { return id != member })
-	if err != nil {
-		return err
-	}
-	alone.Was = []piece.Owner{member}
-	for _, partitions := range [][]Partition{alone.Partitions, others.Partitions} {
-		for i, p := range partitions {
-			at, _ := findPartition(holder.Partitions, p.Name)
-			partitions[i].Since, partitions[i].Reverts = holder.Partitions[at].Since, holder.Partitions[at].Reverts
-		}
-	}
-	return m.swap(ctx, h.Id, []Load{holder}, alone, others)
 }
 
 // swap commits merged loads in the place of those that they were made of.

@@ -76,7 +76,14 @@ type repair struct {
 	load           *Load
 	unit           LoadPartition
 	files, offered int // that have rows
+	// inParts counts those that earlier commands have brought, and fresh the offered ones among the rest.
+	inParts, fresh int
 }
+
+func (r *repair) isWhole() bool { return r.offered == r.files }
+
+// mayBePart reports whether its files may come in several commands, as they first did.
+func (r *repair) mayBePart() bool { return r.load.Members > 1 }
 
 func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
 	byUnit := map[LoadPartition]*repair{}
@@ -89,14 +96,21 @@ func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
 			r = &repair{load: f.holder(), unit: f.held()}
 			byUnit[r.unit], repairs = r, append(repairs, r)
 		}
-		if r.files++; f.offered != nil && c.readAlike(f) {
+		isOffered := f.offered != nil && c.readAlike(f)
+		if r.files++; isOffered {
 			r.offered++
 		}
+		if c.inParts[f.asMerged()] {
+			r.inParts++
+			delete(c.moved, f.offered) // so that a repeat from the restored folder skips it
+		} else if isOffered {
+			r.fresh++
+		}
 	}
-	return slices.DeleteFunc(repairs, func(r *repair) bool { return r.offered == 0 })
+	return slices.DeleteFunc(repairs, func(r *repair) bool { return r.fresh == 0 && !r.isWhole() })
 }
 
-// heal plans to heal those lost partitions of one load whose files are all offered, if there are any. An offer
+// heal plans to heal those lost partitions of one load whose files are all offered, or else a part of a merged one. An offer
 // that heals is a restored copy, so its other files with loaded bytes are those files too. All else
 // waits for the next load.
 func (c *comparison) heal(lost map[LoadPartition]bool, h History) (begun Loading, heals []LoadPartition, err error) {
@@ -104,7 +118,11 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h History) (begun Loading
 		return begun, nil, nil
 	}
 	repairs, healing := c.repairs(lost), map[LoadPartition]bool{}
-	first := slices.IndexFunc(repairs, func(r *repair) bool { return r.offered == r.files })
+	first := slices.IndexFunc(repairs, (*repair).isWhole)
+	isPart := first < 0 && c.OnlyHeal == nil
+	if isPart {
+		first = slices.IndexFunc(repairs, (*repair).mayBePart)
+	}
 	if first < 0 && len(repairs) > 0 {
 		r := repairs[0]
 		return begun, nil, fmt.Errorf("%w: no live node has all the rows that %s loaded into %s, and only %d of those %d files are here, unchanged.\n"+
@@ -115,8 +133,10 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h History) (begun Loading
 	}
 	load := repairs[first].load
 	for _, r := range repairs {
-		if r.offered == r.files && r.load.ID == load.ID {
-			healing[r.unit], heals = true, append(heals, r.unit)
+		if (isPart || r.isWhole()) && r.load.ID == load.ID {
+			if healing[r.unit], heals = true, append(heals, r.unit); isPart {
+				c.notes = append(c.notes, r.progress(c.table))
+			}
 		}
 	}
 	next, groups := c.healableAlone(repairs), map[piece.Owner][]Source{}
@@ -124,7 +144,8 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h History) (begun Loading
 	for i := range c.Sources {
 		s, f := &c.Sources[i], c.same[&c.Sources[i]]
 		switch isLostFile := f != nil && f.offered == s && !f.Fingerprint.Empty; {
-		case isLostFile && healing[f.held()]:
+		case isLostFile && isPart && c.inParts[f.asMerged()]:
+		case isLostFile && healing[f.held()] && c.readAlike(f):
 			begun.Sources = append(begun.Sources, *s)
 		case isLostFile && next[f.held()]:
 			groups[f.holder().ID] = append(groups[f.holder().ID], *s)
@@ -147,7 +168,7 @@ func (c *comparison) heal(lost map[LoadPartition]bool, h History) (begun Loading
 func (c *comparison) healableAlone(repairs []*repair) map[LoadPartition]bool {
 	alone, first := map[LoadPartition]bool{}, map[identity]LoadPartition{}
 	for _, r := range repairs {
-		alone[r.unit] = r.offered == r.files
+		alone[r.unit] = r.isWhole()
 	}
 	for _, f := range c.loaded {
 		if !f.load.knownAt(c.site) || f.Fingerprint.Empty {
@@ -185,16 +206,35 @@ func (h History) lostLoad(site piece.Site, heals []LoadPartition) (Load, error) 
 			return load, nil
 		}
 	}
-	return Load{}, fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", h.Name, core.ErrChanged)
+	return Load{}, healedMeanwhile(h)
 }
 
 // healedSources gives the lost load's own sources, each with the path that it was now read from
-// as well, so that a repeat from either folder adds nothing.
-func (l *Ledger) healedSources(ctx context.Context, lost Load, read []Source) ([]Source, error) {
+// as well, so that a repeat from either folder adds nothing. For a part of a heal it gives only the part's.
+func (l *Ledger) healedSources(ctx context.Context, h History, lost Load, read []Source) ([]Source, error) {
 	sources, err := l.Sources(ctx, lost)
 	if err != nil {
 		return nil, err
 	}
+	found, missing := matchHealed(lost, sources, read)
+	if len(missing) == 0 {
+		return found, nil
+	} else if lost.Members <= 1 {
+		return nil, fmt.Errorf("%w: a load that heals must have all the lost files of %s", core.ErrInvalid, partitionWords(missing[0].Partition))
+	}
+	inParts, err := filesIn(ctx, l, h.partsOfLoad(lost))
+	if err != nil {
+		return nil, err
+	}
+	found, _ = matchHealed(lost, Except(sources, func(s Source) bool { return inParts[s.asMerged()] }), read)
+	if len(Except(found, func(s Source) bool { return s.Fingerprint.Empty })) != len(read) {
+		return nil, healedMeanwhile(h)
+	}
+	return found, nil
+}
+
+// matchHealed divides a lost load's sources into those that were read again or have no rows, and the others.
+func matchHealed(lost Load, sources, read []Source) (found, missing []Source) {
 	files := make([]*loadedFile, len(sources))
 	for i, s := range sources {
 		files[i] = &loadedFile{Source: s, load: &lost}
@@ -202,22 +242,36 @@ func (l *Ledger) healedSources(ctx context.Context, lost Load, read []Source) ([
 	c := compare(Offer{Sources: read, Intent: Intent{Options: lost.Options}}, lost.Site, files)
 	c.matchMoved(nil)
 	for i, f := range files {
+		s := sources[i]
 		if f.offered == nil && !f.Fingerprint.Empty && !f.Fingerprint.Tombstone {
-			return nil, fmt.Errorf("%w: a load that heals must have all the lost files of %s", core.ErrInvalid, partitionWords(f.Partition))
+			missing = append(missing, s)
+			continue
 		} else if c.moved[f.offered] {
-			sources[i].Fingerprint.Paths = slices.Concat(f.Fingerprint.Paths, f.offered.Fingerprint.Paths)
+			s.Fingerprint.Paths = slices.Concat(f.Fingerprint.Paths, f.offered.Fingerprint.Paths)
 		}
+		found = append(found, s)
 	}
-	return sources, nil
+	return found, missing
+}
+
+func healedMeanwhile(h History) error {
+	return fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", h.Name, core.ErrChanged)
+}
+
+// commitHeal gives the record of a load that heals all of some lost partitions, or of one that is a part of their heal.
+func (t *Txn) commitHeal(h History, s Staged) (Load, error) {
+	lost, err := h.lostLoad(s.Load.Site, s.Load.Pending.Heals)
+	if err != nil {
+		return s.Load, err
+	} else if s.Load.Sum().Files < lost.Sum().Files && lost.Members > 1 {
+		return t.keepPart(h, s, lost)
+	}
+	return t.swapHealed(h, s.Load, lost)
 }
 
 // swapHealed takes the lost partitions out of the table's next version, and returns the load
 // that stands for them.
-func (t *Txn) swapHealed(h History, load Load, heals []LoadPartition) (Load, error) {
-	lost, err := h.lostLoad(load.Site, heals)
-	if err != nil {
-		return load, err
-	}
+func (t *Txn) swapHealed(h History, load, lost Load) (Load, error) {
 	surplus := map[string]int64{}
 	for _, p := range load.Partitions {
 		surplus[p.Name] = p.TrueRows()

@@ -40,8 +40,13 @@ type Files interface {
 	GetAnywhere(ctx context.Context, owner piece.Owner, file piece.File, site piece.Site) ([]byte, error)
 }
 
-// ErrListLost means that no live node has a file of one of a load's lists. Nodes that are down may bring it back.
-var ErrListLost = errors.New("no live node has a sound copy")
+var (
+	// ErrListLost means that no live node has a file of one of a load's lists. That is enough for a job to wait or fail,
+	// and for a heal, which gives nothing up.
+	ErrListLost = errors.New("no live node has a sound copy")
+	// ErrHoldersDown is an ErrListLost while a node of this site is down, and may bring the file back. Forget nothing because of it.
+	ErrHoldersDown = fmt.Errorf("%w, but a node that is down may have one", ErrListLost)
+)
 
 // A ListError says which file of a load's list of splits could not be read.
 type ListError struct {

@@ -108,26 +108,15 @@ func (m Merges) build(ctx context.Context, h History, id piece.Owner, from []Loa
 	if err != nil {
 		return merged{}, err
 	}
-	all := gathering{rows: map[string][]Stretch{}, ends: map[string]int64{}, members: map[string]int{}, ids: map[piece.Owner]bool{}}
+	all := newGathering()
 	for _, c := range contents {
 		if err := all.add(c, chosen); err != nil {
 			return merged{}, err
 		}
 	}
 	first, last := from[0], from[len(from)-1]
-	columns := h.columnsAt(first.mergeKindIn(h).shape)
-	splits, err := all.splice(ctx, m.Splice, id, columns)
-	if err != nil {
-		return merged{}, err
-	}
-	replacing := *m.Ledger
-	replacing.Files = replacing.Files.Replacing()
-	listed, err := replacing.Lists().Write(ctx, id, columns, nil, splits)
-	if err != nil {
-		return merged{}, err
-	}
 	slices.Reverse(all.sources) // an offer is compared with the newest files first
-	load, draft, err := summed(Load{ID: id, Site: first.Site}, all.sources, listed, piece.Regions{})
+	load, err := m.store(ctx, Load{ID: id, Site: first.Site}, h.columnsAt(first.mergeKindIn(h).shape), all)
 	if err != nil {
 		return merged{}, err
 	}
@@ -141,7 +130,25 @@ func (m Merges) build(ctx context.Context, h History, id piece.Owner, from []Loa
 			load.Partitions[i].Deliveries = min(n, await.ManyDeliveries)
 		}
 	}
-	return merged{load, draft}, draft.put(ctx, replacing.Files)
+	return load, nil
+}
+
+// store writes the splits and the lists of an open load, each with all its copies.
+func (m Merges) store(ctx context.Context, open Load, columns []piece.Column, all gathering) (made merged, _ error) {
+	splits, err := all.splice(ctx, m.Splice, open.ID, columns)
+	if err != nil {
+		return made, err
+	}
+	replacing := *m.Ledger
+	replacing.Files = replacing.Files.Replacing()
+	listed, err := replacing.Lists().Write(ctx, open.ID, columns, nil, splits)
+	if err != nil {
+		return made, err
+	}
+	if made.Load, made.draft, err = summed(open, all.sources, listed, piece.Regions{}); err != nil {
+		return made, err
+	}
+	return made, made.draft.put(ctx, replacing.Files)
 }
 
 // contents are a load's lists. Each source has its Member.
@@ -176,6 +183,10 @@ type gathering struct {
 	ends    map[string]int64
 	members map[string]int
 	ids     map[piece.Owner]bool
+}
+
+func newGathering() gathering {
+	return gathering{rows: map[string][]Stretch{}, ends: map[string]int64{}, members: map[string]int{}, ids: map[piece.Owner]bool{}}
 }
 
 func (g *gathering) add(c contents, chosen func(piece.Owner) bool) error {

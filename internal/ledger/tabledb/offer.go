@@ -281,6 +281,9 @@ type comparison struct {
 	// passed is loadedElsewhere, once the files have been paired.
 	passed map[*Source]bool
 	paths  whereabouts
+	// inParts has the lost files that earlier commands have brought back, and notes says how many are still missing.
+	inParts map[mergedFile]bool
+	notes   []string
 }
 
 // An identity is a source's ID, or its content with one of its paths, in a partition of this site.

@@ -57,7 +57,9 @@ func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
 	mayHaveMoved := func(f *loadedFile) bool {
 		return f.load.knownAt(c.site) && (!c.Append || c.SkipLoaded || c.paths.isReused(f))
 	}
-	c.pairMoved(func(f *loadedFile) bool { return mayHaveMoved(f) && c.readAlike(f) && lost[f.held()] })
+	isLost := func(f *loadedFile) bool { return mayHaveMoved(f) && c.readAlike(f) && lost[f.held()] }
+	c.pairMoved(func(f *loadedFile) bool { return isLost(f) && !c.inParts[f.asMerged()] })
+	c.pairMoved(isLost)
 	c.pairMoved(func(f *loadedFile) bool { return mayHaveMoved(f) && c.readAlike(f) })
 	c.pairMoved(mayHaveMoved)
 }

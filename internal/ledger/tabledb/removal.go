@@ -42,7 +42,7 @@ func (h Head) WithDroppedRows(partitions []string) Head {
 
 // WithReleased notes the replacement of a load's partition, whose mark is being taken off.
 func (h Head) WithReleased(load Load, p Partition) Head {
-	if p.Replaced == nil {
+	if p.Replaced == nil || load.PartOf != "" { // no job can have read a part of a heal
 		return h
 	}
 	return h.noting(newRemoval(load.FirstVersion(), p.Until, []string{p.Name})) // and not p.Since, as a job may have read them before a revert

@@ -155,6 +155,10 @@ type Load struct {
 	// Members counts the users' loads that it was merged from, or is zero (merge.go). Folded is set if it is a fold (fold.go).
 	Members int          `cbor:"410,keyasint,omitempty"`
 	Folded  []FoldedLoad `cbor:"411,keyasint,omitempty"`
+	// InOrder is set in what is left of a merged load once a member has been taken out (separate.go).
+	InOrder bool `cbor:"451,keyasint,omitempty"`
+	// PartOf is the lost merged load of which it has some files. No version of the table has it (heal_parts.go).
+	PartOf piece.Owner `cbor:"450,keyasint,omitempty"`
 	// Judged and Listing are set only in a site's log. They are the version of the table that its commit was checked
 	// against, and the bytes of Sources if those are no file.
 	Judged  int64  `cbor:"401,keyasint,omitempty"`

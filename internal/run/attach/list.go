@@ -300,7 +300,9 @@ func (l *lister) records(ctx context.Context, table tabledb.Table) (records []re
 			continue
 		}
 		r := record{load: each}
-		if r.sources, err = l.Ledger.Sources(ctx, each); err == nil {
+		if r.sources, err = l.Ledger.Sources(ctx, each); errors.Is(err, tabledb.ErrHoldersDown) {
+			return nil, err // without that list, a file that has vanished would never be missed
+		} else if err == nil {
 			r.converted, r.lists, err = l.Ledger.Lists().Stored(ctx, each)
 		}
 		if r.unlisted = errors.Is(err, tabledb.ErrListLost); err != nil && !r.unlisted {

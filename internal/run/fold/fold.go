@@ -60,6 +60,7 @@ func (f *Folder) Run(ctx context.Context) {
 		}
 		for _, h := range tables {
 			f.giveBack(ctx, h, site)
+			f.heal(ctx, h, site)
 			for _, loads := range Due(h, site, f.ledger.Latest()) {
 				if _, rests := failed[loads[0].ID]; rests || deal.CheckReplacing(f.mesh) != nil {
 					continue
@@ -72,6 +73,23 @@ func (f *Folder) Run(ctx context.Context) {
 					slog.Warn("fold small loads; will try again", "table", h.Name, "err", err)
 				}
 			}
+		}
+	}
+}
+
+// heal puts lost merged loads together again, once loaders have brought back all their files.
+func (f *Folder) heal(ctx context.Context, h tabledb.History, site piece.Site) {
+	for _, lost := range h.Healable(site) {
+		err := deal.CheckReplacing(f.mesh)
+		if err == nil {
+			err = f.opening(ctx, h.Name, 1, func(ctx context.Context, ids []piece.Owner) error {
+				return f.merges.Heal(ctx, h, ids[0], lost)
+			})
+		}
+		if err == nil {
+			slog.Info("healed a merged load", "table", h.Name, "load", lost.ID)
+		} else if !errors.Is(err, core.ErrChanged) && ctx.Err() == nil {
+			slog.Warn("heal a merged load; will try again", "table", h.Name, "load", lost.ID, "err", err)
 		}
 	}
 }

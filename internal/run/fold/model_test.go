@@ -51,6 +51,8 @@ type world struct {
 	rng   *rand.Rand
 	books map[piece.Site]*ledger.Ledger
 	disks *ledgertest.Disks
+	// options are those that a load may have.
+	options []string
 
 	mu     sync.Mutex
 	splits map[piece.Hash][]int
@@ -70,7 +72,7 @@ func newWorld(t *testing.T, seed uint64, reached map[string]int) *world {
 	w := &world{t: t, ctx: t.Context(), rng: rand.New(rand.NewPCG(seed, 0)), books: map[piece.Site]*ledger.Ledger{},
 		splits: map[piece.Hash][]int{}, pins: map[int64][]int{}, unitRows: map[piece.Unit][]int{}, reached: reached}
 	member, authority, disks := ledgertest.Client(t), ok(pki.NewAuthority()), new(ledgertest.Disks)
-	w.disks = disks
+	w.disks, w.options = disks, []string{"", "", "", "--null x"}
 	for _, site := range sites {
 		w.books[site] = ledgertest.Open(member, ok(authority.Issue(piece.Node(site+"/0"))), disks.At(site), len(sites))
 		go ledgertest.Loader{Ledger: w.books[site]}.AnswerBarriers(w.ctx)
@@ -153,7 +155,7 @@ func (w *world) commit(site piece.Site, replace string) []file {
 		}
 		files, splits = append(files, f), append(splits, w.store(f.partition, f.rows)...)
 	}
-	offer := tabledb.Offer{Sources: sourcesOf(files), Intent: tabledb.Intent{Options: []string{"", "", "", "--null x"}[w.rng.IntN(4)]}}
+	offer := tabledb.Offer{Sources: sourcesOf(files), Intent: tabledb.Intent{Options: w.options[w.rng.IntN(len(w.options))]}}
 	if replace != "" {
 		offer.Replace, offer.DropUnmatched = []string{replace}, true
 	}

@@ -210,7 +210,7 @@ func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (
 		case !l.open.Heals:
 			return l.progress, nil
 		default:
-			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, Expired: l.progress.Expired, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
+			sofar = Progress{Notes: slices.Concat(sofar.Notes, l.open.Notes), Skipped: l.progress.Skipped, Expired: l.progress.Expired, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
 			sources, lost = pick(sources, l.open.Later), 0
 			c.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
 			for _, files := range l.open.LaterHeals {

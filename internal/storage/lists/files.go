@@ -93,7 +93,7 @@ func (f *Files) anywhere(ctx context.Context, owner piece.Owner, file piece.File
 		data, err := read(ctx, owner, file, site)
 		if err == nil || ctx.Err() != nil {
 			return data, err
-		} else if !errors.Is(err, tabledb.ErrListLost) {
+		} else if !errors.Is(err, tabledb.ErrListLost) || errors.Is(err, tabledb.ErrHoldersDown) {
 			why = err
 		}
 	}
@@ -125,6 +125,9 @@ func (f *Files) read(ctx context.Context, owner piece.Owner, file piece.File, si
 		return nil, err
 	}
 	holders, why := found[0], tabledb.ErrListLost
+	if site == f.here && len(f.mesh.Live()) < len(f.mesh.Roster()) {
+		why = tabledb.ErrHoldersDown
+	}
 	for _, i := range rand.Perm(len(holders)) {
 		data, err := f.readAt(ctx, holders[i], file)
 		if err == nil {

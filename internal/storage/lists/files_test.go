@@ -80,3 +80,24 @@ func TestAListThatReplacesOthersExcusesNoNode(t *testing.T) {
 		t.Errorf("a new load's list got %v", err)
 	}
 }
+
+func TestAListIsNotTakenForGoneWhileANodeIsDown(t *testing.T) {
+	c := meshtest.Start(t, "a/0", "a/1")
+	own, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	files := New(c.Mesh("a/0"), own, func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error) {
+		return [][]piece.Node{nil}, nil
+	})
+	for _, live := range []int{2, 1} {
+		meshtest.Eventually(t, "the lead knows who is up", func() bool { return len(c.Mesh("a/0").Live()) == live })
+		_, err := files.GetAnywhere(t.Context(), "", tabledb.FileOf([]byte("list")), "a")
+		if !errors.Is(err, tabledb.ErrListLost) || errors.Is(err, tabledb.ErrHoldersDown) != (live == 1) {
+			t.Errorf("with %d nodes up, got %v", live, err)
+		}
+		if live == 2 {
+			c.Stop("a/1")
+		}
+	}
+}
