@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -123,4 +124,21 @@ func TestATableStillNeedsSealsOnceItsLastSiteHasBeenRemoved(t *testing.T) {
 			f.same(f.table().Unsealed([]string{"day=1", "day=2", "day=3"}), "[{b day=2} {b day=3}]")
 		})
 	}
+}
+
+// M7551.
+func TestManyMissedDropsHoldOnlyTheirOwnPartitions(t *testing.T) {
+	const drops = 40
+	f, day := setUp(t), func(n int) string { return fmt.Sprint("day=", n) }
+	f.add("b", plainly, at(100, "day=100", "of an earlier outage"))
+	ok(f.withoutB().DropAsOf(f.ctx, "t", tabledb.Selection{Site: "b"}, 0))
+	for n := range drops {
+		f.add("b", plainly, at(uint64(n), day(n), day(n)))
+	}
+	f.confirm("b", plainly, at(101, "day=100", "tonight's"))
+	f.confirm("b", plainly, at(102, day(0), "late"))
+	for n := range drops {
+		ok(f.withoutB().DropAsOf(f.ctx, "t", tabledb.Selection{Partition: day(n)}, 0))
+	}
+	f.same(f.findTwins("b").Partitions, []string{day(0)})
 }

@@ -119,7 +119,7 @@ func (c *comparison) choose(ctx context.Context, l *Ledger, h History) (begun Lo
 		}
 	}
 	if err == nil && len(lost) > 0 {
-		c.inParts, err = filesIn(ctx, l, h.partsOf(func(unit LoadPartition) bool { return lost[unit] }))
+		c.inParts, err = l.Lists().filesIn(ctx, partsAmong(h.replaced, func(unit LoadPartition) bool { return lost[unit] }))
 	}
 	if err != nil {
 		return begun, nil, err

@@ -206,7 +206,7 @@ func (h History) lostLoad(site piece.Site, heals []LoadPartition) (Load, error) 
 			return load, nil
 		}
 	}
-	return Load{}, healedMeanwhile(h)
+	return Load{}, healedMeanwhile(h.Name)
 }
 
 // healedSources gives the lost load's own sources, each with the path that it was now read from
@@ -222,13 +222,13 @@ func (l *Ledger) healedSources(ctx context.Context, h History, lost Load, read [
 	} else if lost.Members <= 1 {
 		return nil, fmt.Errorf("%w: a load that heals must have all the lost files of %s", core.ErrInvalid, partitionWords(missing[0].Partition))
 	}
-	inParts, err := filesIn(ctx, l, h.partsOfLoad(lost))
+	inParts, err := l.Lists().filesIn(ctx, partsOf(h.replaced, lost))
 	if err != nil {
 		return nil, err
 	}
 	found, _ = matchHealed(lost, Except(sources, func(s Source) bool { return inParts[s.asMerged()] }), read)
 	if len(Except(found, func(s Source) bool { return s.Fingerprint.Empty })) != len(read) {
-		return nil, healedMeanwhile(h)
+		return nil, healedMeanwhile(h.Name)
 	}
 	return found, nil
 }
@@ -254,8 +254,8 @@ func matchHealed(lost Load, sources, read []Source) (found, missing []Source) {
 	return found, missing
 }
 
-func healedMeanwhile(h History) error {
-	return fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", h.Name, core.ErrChanged)
+func healedMeanwhile(table string) error {
+	return fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", table, core.ErrChanged)
 }
 
 // commitHeal gives the record of a load that heals all of some lost partitions, or of one that is a part of their heal.

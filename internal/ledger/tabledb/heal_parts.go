@@ -32,9 +32,9 @@ func (s Source) asMerged() mergedFile {
 	return f
 }
 
-// partsOf lists the parts that are kept for some lost partitions, with only those.
-func (h History) partsOf(isLost func(LoadPartition) bool) (parts []Load) {
-	for _, load := range h.replaced {
+// partsAmong finds, among a table's replaced loads, the parts for some lost partitions, with only those.
+func partsAmong(replaced []Load, isLost func(LoadPartition) bool) (parts []Load) {
+	for _, load := range replaced {
 		if load.PartOf == "" {
 			continue
 		}
@@ -45,12 +45,13 @@ func (h History) partsOf(isLost func(LoadPartition) bool) (parts []Load) {
 	return parts
 }
 
-func (h History) partsOfLoad(lost Load) []Load {
-	return h.partsOf(func(unit LoadPartition) bool { return unit.Load == lost.ID && lost.Has(unit.Partition) })
+func partsOf(replaced []Load, lost Load) []Load {
+	return partsAmong(replaced, func(unit LoadPartition) bool { return unit.Load == lost.ID && lost.Has(unit.Partition) })
 }
 
-func filesIn(ctx context.Context, l *Ledger, parts []Load) (map[mergedFile]bool, error) {
-	lists, err := InParallel(ctx, parts, l.Sources)
+// filesIn reads which of the lost files some parts have.
+func (ls Lists) filesIn(ctx context.Context, parts []Load) (map[mergedFile]bool, error) {
+	lists, err := InParallel(ctx, parts, ls.l.Sources)
 	files := map[mergedFile]bool{}
 	for _, s := range slices.Concat(lists...) {
 		files[s.asMerged()] = true
@@ -71,8 +72,8 @@ func (r *repair) progress(table string) string {
 // keepPart gives the record of a part, unless another has brought one of its files since it began.
 func (t *Txn) keepPart(h History, s Staged, lost Load) (Load, error) {
 	part := s.Load
-	rivals := Except(h.partsOfLoad(lost), func(other Load) bool { return other.Since <= part.Pending.Checked })
-	taken, err := filesIn(t.Ctx, t.Ledger, rivals)
+	rivals := Except(partsOf(h.replaced, lost), func(other Load) bool { return other.Since <= part.Pending.Checked })
+	taken, err := t.Ledger.Lists().filesIn(t.Ctx, rivals)
 	if err != nil {
 		return part, unansweredUnlessForged(err)
 	}
@@ -80,7 +81,7 @@ func (t *Txn) keepPart(h History, s Staged, lost Load) (Load, error) {
 	if err := kv.Decode(s.draft.value, &own); err != nil {
 		return part, err
 	} else if slices.ContainsFunc(own, func(s Source) bool { return taken[s.asMerged()] }) {
-		return part, healedMeanwhile(h)
+		return part, healedMeanwhile(h.Name)
 	}
 	at, err := t.Stamp(time.Now())
 	part.Healed, part.PartOf, part.Hidden, part.Positions = true, lost.ID, lost.Hidden, Positions{}
@@ -91,10 +92,10 @@ func (t *Txn) keepPart(h History, s Staged, lost Load) (Load, error) {
 	return part, err
 }
 
-// Healable gives a site's lost loads with the partitions of which its parts have every file.
-func (h History) Healable(site piece.Site) (due []Load) {
-	files := map[LoadPartition]int{}
-	for _, part := range h.partsOf(func(LoadPartition) bool { return true }) {
+// Healable gives this site's lost loads with the partitions of which its parts have every file.
+func (m Merges) Healable(h History) (due []Load) {
+	site, files := m.Ledger.Self.Node().Site(), map[LoadPartition]int{}
+	for _, part := range partsAmong(h.replaced, func(LoadPartition) bool { return true }) {
 		for _, p := range part.Partitions {
 			files[LoadPartition{part.PartOf, p.Name}] += p.Files
 		}
@@ -113,7 +114,7 @@ func (h History) Healable(site piece.Site) (due []Load) {
 
 // Heal swaps what Healable has given for the open load of BeginEmpty that has an id. It gives ErrChanged if that has changed.
 func (m Merges) Heal(ctx context.Context, h History, id piece.Owner, lost Load) error {
-	parts := h.partsOfLoad(lost)
+	parts := partsOf(h.replaced, lost)
 	all, err := m.gatherParts(ctx, lost, parts)
 	if err != nil {
 		return err
@@ -178,7 +179,7 @@ func (t *Txn) swapParts(h History, healed merged, units []LoadPartition) error {
 	} else if healed.Load, err = t.swapHealed(h, healed.Load, lost); err != nil {
 		return err
 	}
-	for _, part := range h.partsOfLoad(lost) {
+	for _, part := range partsOf(h.replaced, lost) {
 		record, _ := h.Load(part.ID)
 		t.Rewrite(record, func(p Partition) Partition {
 			if part.Has(p.Name) {

@@ -21,14 +21,16 @@ type MissedDrop struct {
 	Version   int64          `cbor:"2,keyasint"`
 	Published piece.Position `cbor:"3,keyasint,omitempty"`
 	At        time.Time      `cbor:"4,keyasint,omitzero"`
-	// Named says that it was for all of the site's rows and seals in Partition, which is as in a Selection.
-	Named     bool   `cbor:"5,keyasint,omitempty"`
-	Partition string `cbor:"6,keyasint,omitempty"`
+	// Named has the partitions, each as in a Selection, in which it was for all of the site's rows and seals.
+	Named []string `cbor:"8,keyasint,omitempty"`
 	// Lost has the partitions in which the site lost rows, as Brief gives them.
 	Lost []string `cbor:"7,keyasint,omitempty"`
+
+	_ struct{} `retired:"5,6"`
 }
 
-// missedDropsKept is for each site. Beyond it the two oldest become one, which stands for every partition.
+// missedDropsKept is for each site. Beyond it the two oldest become one, if the site has published nothing between them.
+// Otherwise the oldest is of an outage that has long ended, and goes.
 const missedDropsKept = 16
 
 // noteMissed tells the sites that have not paused of a drop, and gives the head's MissedDrops. An empty selection names
@@ -38,24 +40,36 @@ func (t *Txn) noteMissed(w Whole, s Selection, lost Losses) (all []MissedDrop) {
 	for _, g := range w.Grants {
 		own := Except(w.MissedDrops, func(d MissedDrop) bool { return d.Site != g.Site || g.State == GrantEnded })
 		d := MissedDrop{Site: g.Site, Version: w.Version + 1, Published: g.Published, At: t.Ledger.Latest()}
-		if d.Named = s != (Selection{}) && s.Load == "" && cmp.Or(s.Site, g.Site) == g.Site; d.Named {
-			d.Partition = s.Partition
+		if s != (Selection{}) && s.Load == "" && cmp.Or(s.Site, g.Site) == g.Site {
+			d.Named = []string{s.Partition}
 		}
 		for who, partitions := range lost {
 			if who.origin == g.Site || who.heir == g.Site {
 				d.Lost = Brief(slices.Concat(d.Lost, partitions))
 			}
 		}
-		if g.MayHaveTail() && (d.Named || len(d.Lost) > 0) {
+		if g.MayHaveTail() && len(d.Named)+len(d.Lost) > 0 {
 			own = append(own, d)
 		}
 		if len(own) > missedDropsKept {
-			own[1].Published, own[1].Named, own[1].Partition = own[0].Published, true, ""
+			if old, next := own[0], &own[1]; old.Published == next.Published {
+				next.Named, next.Lost = Brief(slices.Concat(old.Named, next.Named)), Brief(slices.Concat(old.Lost, next.Lost))
+			}
 			own = own[1:]
 		}
 		all = append(all, own...)
 	}
 	return all
+}
+
+// names gives the test of whether the drop was for all of the site's rows and seals in a partition.
+func (d MissedDrop) names(t Table) func(partition string) bool {
+	types := typesOf(t)
+	return func(partition string) bool {
+		return slices.ContainsFunc(d.Named, func(named string) bool {
+			return Selection{Partition: named, types: &types}.contains(partition)
+		})
+	}
 }
 
 // voids reports whether a drop that a site had not heard of would have removed the seal of one of its events.
@@ -66,7 +80,7 @@ func (h History) voids(site piece.Site, e Event) bool {
 			return false
 		}
 		now := h.Latest()
-		return d.Named && Selection{Partition: d.Partition}.In(now).names(seal) || slices.ContainsFunc(d.Lost, now.shutOutBy(seal))
+		return d.names(now)(seal.Partition) || slices.ContainsFunc(d.Lost, now.shutOutBy(seal))
 	})
 }
 
@@ -74,18 +88,19 @@ func (h History) voids(site piece.Site, e Event) bool {
 // published. It passes over the loads that are owed already. One that was confirmed after the drop is meant to stay.
 func (h History) escapees(site piece.Site, loads []Load, after int64, owed []piece.Position) (found []twin) {
 	for _, d := range h.MissedDrops {
-		if d.Site != site || !d.Named || d.Version <= after {
+		if d.Site != site || len(d.Named) == 0 || d.Version <= after {
 			continue
 		}
-		s := Selection{Site: site, Partition: d.Partition}.In(h.Latest())
+		isNamed := d.names(h.Latest())
 		for i := range loads {
 			load, at := &loads[i], loads[i].Positions.Last
 			if at <= d.Published || load.Judged >= d.Version || load.Committed.After(d.At) || slices.Contains(owed, at) {
 				continue
 			}
 			for _, p := range load.Partitions {
-				if p.Rows > 0 && s.contains(p.Name) && h.stillHas(load, p.Name) {
-					found = append(found, twin{at, p.Name, d.escapedBy(load.ID, s.dropCommand(h.Name))})
+				if p.Rows > 0 && isNamed(p.Name) && h.stillHas(load, p.Name) {
+					command := Selection{Site: site, Partition: p.Name}.dropCommand(h.Name)
+					found = append(found, twin{at, p.Name, d.escapedBy(load.ID, command)})
 				}
 			}
 		}
@@ -95,7 +110,7 @@ func (h History) escapees(site piece.Site, loads []Load, after int64, owed []pie
 
 func (d MissedDrop) escapedBy(load piece.Owner, command string) string {
 	return fmt.Sprintf("the drop at %s could not reach this site, and missed loads from before it, such as %s; if they should "+
-		"go too, drop them by their ids, or all with `%s`", d.At.Format(time.DateTime+" MST"), load, command)
+		"go too, drop them by their ids, or all of this site's rows there with `%s`", d.At.Format(time.DateTime+" MST"), load, command)
 }
 
 // stillHas reports whether a partition of one of a log's loads is yet to be published, or may be in the table.

@@ -35,7 +35,11 @@ func (m Merges) Holder(ctx context.Context, t Table, member piece.Owner) (_ Load
 func (m Merges) Separate(ctx context.Context, h History, holder Load, member piece.Owner, own, rest piece.Owner) error {
 	if record, _ := h.Load(holder.ID); holder.Healed || record.hasReplaced() {
 		return inseparable(h, holder, member, "has been healed or partly replaced since")
-	} else if holder.Members > 1 && holder.mayBeOutOfOrder() {
+	}
+	// A batch is begun before its rows enter the table, and what is left when a member has been taken out is begun afterwards.
+	// A build of disk format 13 may have swapped the halves of such a rest, whose record does not say which release wrote it.
+	isRest := len(holder.Folded) == 0 && holder.First != 0 && versionIn(holder.LineOfIDs()[0]) >= holder.First
+	if isRest && holder.Members > 1 && !holder.InOrder {
 		return inseparable(h, holder, member, "an earlier release has written again, perhaps in another order")
 	}
 	alone, err := m.build(ctx, h, own, []Load{holder}, func(id piece.Owner) bool { return id == member })
@@ -54,13 +58,6 @@ func (m Merges) Separate(ctx context.Context, h History, holder Load, member pie
 		}
 	}
 	return m.swap(ctx, h.Id, []Load{holder}, alone, others)
-}
-
-// mayBeOutOfOrder reports whether a load is what an earlier release left of a merged one when it took a member out. One of
-// disk format 13 may have swapped that load's halves, and its record does not say which release wrote it.
-// A batch is begun before its rows enter the table, and such a rest afterwards.
-func (l Load) mayBeOutOfOrder() bool {
-	return !l.InOrder && len(l.Folded) == 0 && l.First != 0 && versionIn(l.LineOfIDs()[0]) >= l.First
 }
 
 func inseparable(h History, holder Load, member piece.Owner, why string) error {

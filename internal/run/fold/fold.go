@@ -60,7 +60,7 @@ func (f *Folder) Run(ctx context.Context) {
 		}
 		for _, h := range tables {
 			f.giveBack(ctx, h, site)
-			f.heal(ctx, h, site)
+			f.heal(ctx, h)
 			for _, loads := range Due(h, site, f.ledger.Latest()) {
 				if _, rests := failed[loads[0].ID]; rests || deal.CheckReplacing(f.mesh) != nil {
 					continue
@@ -78,8 +78,8 @@ func (f *Folder) Run(ctx context.Context) {
 }
 
 // heal puts lost merged loads together again, once loaders have brought back all their files.
-func (f *Folder) heal(ctx context.Context, h tabledb.History, site piece.Site) {
-	for _, lost := range h.Healable(site) {
+func (f *Folder) heal(ctx context.Context, h tabledb.History) {
+	for _, lost := range f.merges.Healable(h) {
 		err := deal.CheckReplacing(f.mesh)
 		if err == nil {
 			err = f.opening(ctx, h.Name, 1, func(ctx context.Context, ids []piece.Owner) error {

@@ -62,7 +62,7 @@ func TestALostFoldIsHealedByManyCommands(t *testing.T) {
 					must(w.commitAgain(begun))
 				}
 				if h := w.history(); w.rng.IntN(2) == 0 {
-					for _, lost := range h.Healable("a") {
+					for _, lost := range w.merges("a").Healable(h) {
 						must(w.merges("a").Heal(w.ctx, h, w.open("a"), lost))
 					}
 				}
@@ -70,7 +70,7 @@ func TestALostFoldIsHealedByManyCommands(t *testing.T) {
 			}
 			h := w.history()
 			parts := h.Latest().Replaced
-			for _, lost := range h.Healable("a") {
+			for _, lost := range w.merges("a").Healable(h) {
 				must(w.merges("a").Heal(w.ctx, h, w.open("a"), lost))
 			}
 			loads := w.history().Latest().Loads
