@@ -95,6 +95,10 @@ const (
 	BraidDetachProcedure = "/braid.v1.Braid/Detach"
 	// BraidAnnounceLoadProcedure is the fully-qualified name of the Braid's AnnounceLoad RPC.
 	BraidAnnounceLoadProcedure = "/braid.v1.Braid/AnnounceLoad"
+	// BraidFollowProcedure is the fully-qualified name of the Braid's Follow RPC.
+	BraidFollowProcedure = "/braid.v1.Braid/Follow"
+	// BraidLoadedFilesProcedure is the fully-qualified name of the Braid's LoadedFiles RPC.
+	BraidLoadedFilesProcedure = "/braid.v1.Braid/LoadedFiles"
 	// BraidForgoProcedure is the fully-qualified name of the Braid's Forgo RPC.
 	BraidForgoProcedure = "/braid.v1.Braid/Forgo"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
@@ -220,6 +224,10 @@ type BraidClient interface {
 	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
 	// until they are loaded. Without a command it only gives an id. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
+	// Follow says what a follower lacks now, and what it will lack if it falls silent. Renew its command's id until the next call.
+	Follow(context.Context, *FollowRequest) (*Done, error)
+	// LoadedFiles says which bytes of a follower's files the site has.
+	LoadedFiles(context.Context, *LoadedFilesRequest) (*LoadedFilesResponse, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
@@ -472,6 +480,18 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 			connect.WithClientOptions(opts...),
 		),
+		follow: connect.NewClient[FollowRequest, Done](
+			httpClient,
+			baseURL+BraidFollowProcedure,
+			connect.WithSchema(braidMethods.ByName("Follow")),
+			connect.WithClientOptions(opts...),
+		),
+		loadedFiles: connect.NewClient[LoadedFilesRequest, LoadedFilesResponse](
+			httpClient,
+			baseURL+BraidLoadedFilesProcedure,
+			connect.WithSchema(braidMethods.ByName("LoadedFiles")),
+			connect.WithClientOptions(opts...),
+		),
 		forgo: connect.NewClient[ForgoRequest, Done](
 			httpClient,
 			baseURL+BraidForgoProcedure,
@@ -681,6 +701,8 @@ type braidClient struct {
 	attach              *connect.Client[AttachRequest, AttachResponse]
 	detach              *connect.Client[DetachRequest, Done]
 	announceLoad        *connect.Client[AnnounceLoadRequest, Load]
+	follow              *connect.Client[FollowRequest, Done]
+	loadedFiles         *connect.Client[LoadedFilesRequest, LoadedFilesResponse]
 	forgo               *connect.Client[ForgoRequest, Done]
 	beginLoad           *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit            *connect.Client[PutSplitRequest, PutSplitResponse]
@@ -956,6 +978,24 @@ func (c *braidClient) Detach(ctx context.Context, req *DetachRequest) (*Done, er
 // AnnounceLoad calls braid.v1.Braid.AnnounceLoad.
 func (c *braidClient) AnnounceLoad(ctx context.Context, req *AnnounceLoadRequest) (*Load, error) {
 	response, err := c.announceLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Follow calls braid.v1.Braid.Follow.
+func (c *braidClient) Follow(ctx context.Context, req *FollowRequest) (*Done, error) {
+	response, err := c.follow.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LoadedFiles calls braid.v1.Braid.LoadedFiles.
+func (c *braidClient) LoadedFiles(ctx context.Context, req *LoadedFilesRequest) (*LoadedFilesResponse, error) {
+	response, err := c.loadedFiles.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1275,6 +1315,10 @@ type BraidHandler interface {
 	// AnnounceLoad says how far a loader's command has come, so that jobs wait for its files from before it looks for them
 	// until they are loaded. Without a command it only gives an id. Renew that id while the command runs.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
+	// Follow says what a follower lacks now, and what it will lack if it falls silent. Renew its command's id until the next call.
+	Follow(context.Context, *FollowRequest) (*Done, error)
+	// LoadedFiles says which bytes of a follower's files the site has.
+	LoadedFiles(context.Context, *LoadedFilesRequest) (*LoadedFilesResponse, error)
 	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
 	Forgo(context.Context, *ForgoRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
@@ -1523,6 +1567,18 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidFollowHandler := connect.NewUnaryHandlerSimple(
+		BraidFollowProcedure,
+		svc.Follow,
+		connect.WithSchema(braidMethods.ByName("Follow")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidLoadedFilesHandler := connect.NewUnaryHandlerSimple(
+		BraidLoadedFilesProcedure,
+		svc.LoadedFiles,
+		connect.WithSchema(braidMethods.ByName("LoadedFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidForgoHandler := connect.NewUnaryHandlerSimple(
 		BraidForgoProcedure,
 		svc.Forgo,
@@ -1759,6 +1815,10 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidDetachHandler.ServeHTTP(w, r)
 		case BraidAnnounceLoadProcedure:
 			braidAnnounceLoadHandler.ServeHTTP(w, r)
+		case BraidFollowProcedure:
+			braidFollowHandler.ServeHTTP(w, r)
+		case BraidLoadedFilesProcedure:
+			braidLoadedFilesHandler.ServeHTTP(w, r)
 		case BraidForgoProcedure:
 			braidForgoHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
@@ -1944,6 +2004,14 @@ func (UnimplementedBraidHandler) Detach(context.Context, *DetachRequest) (*Done,
 
 func (UnimplementedBraidHandler) AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AnnounceLoad is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Follow(context.Context, *FollowRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Follow is not implemented"))
+}
+
+func (UnimplementedBraidHandler) LoadedFiles(context.Context, *LoadedFilesRequest) (*LoadedFilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.LoadedFiles is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Forgo(context.Context, *ForgoRequest) (*Done, error) {

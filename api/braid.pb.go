@@ -6702,7 +6702,9 @@ type Fingerprint struct {
 	// A hash of its inode and its modification time, which a rename keeps.
 	Inode uint32 `protobuf:"fixed32,14,opt,name=inode,proto3" json:"inode,omitempty"`
 	// For a CSV file that has rows: 1 if it ends with a line break, and 2 if it does not.
-	LastLine      uint32 `protobuf:"varint,15,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
+	LastLine uint32 `protobuf:"varint,15,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
+	// Set if it is a follower's copy of some bytes of another file.
+	Part          *FilePart `protobuf:"bytes,16,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6835,6 +6837,589 @@ func (x *Fingerprint) GetLastLine() uint32 {
 	return 0
 }
 
+func (x *Fingerprint) GetPart() *FilePart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// A FilePart is a range of a followed file's bytes, after decompression.
+type FilePart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The follower's name for the file, which a rotation does not change.
+	Stream uint64 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	From   int64  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To     int64  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// The content that the file would have if it ended there.
+	Content []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	// Hashes of the file's real path and of its first row, as in a Fingerprint.
+	Path     uint64 `protobuf:"fixed64,5,opt,name=path,proto3" json:"path,omitempty"`
+	FirstRow uint64 `protobuf:"fixed64,8,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	// It rises from one of the follower's loads to the next.
+	Sent int64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
+	// From the answer of LoadedFiles that showed the site to lack it.
+	Checked       *SiteMoment `protobuf:"bytes,7,opt,name=checked,proto3" json:"checked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilePart) Reset() {
+	*x = FilePart{}
+	mi := &file_braid_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilePart) ProtoMessage() {}
+
+func (x *FilePart) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilePart.ProtoReflect.Descriptor instead.
+func (*FilePart) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *FilePart) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *FilePart) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *FilePart) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *FilePart) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *FilePart) GetPath() uint64 {
+	if x != nil {
+		return x.Path
+	}
+	return 0
+}
+
+func (x *FilePart) GetFirstRow() uint64 {
+	if x != nil {
+		return x.FirstRow
+	}
+	return 0
+}
+
+func (x *FilePart) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *FilePart) GetChecked() *SiteMoment {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+// A SiteMoment is how far a site had seen a table.
+type SiteMoment struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Position int64                  `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// It changes when the site may have forgotten loads, as after a restore.
+	Epoch         uint64 `protobuf:"fixed64,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteMoment) Reset() {
+	*x = SiteMoment{}
+	mi := &file_braid_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteMoment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteMoment) ProtoMessage() {}
+
+func (x *SiteMoment) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteMoment.ProtoReflect.Descriptor instead.
+func (*SiteMoment) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *SiteMoment) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SiteMoment) GetPosition() int64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *SiteMoment) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type LoadedFilesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Files []*FollowedFile        `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	// Also list the parts that followers have loaded of those files. That reads the lists of all their partitions' loads.
+	Parts bool `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	// Look for lost rows in those partitions. If there are any, the parts are listed.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedFilesRequest) Reset() {
+	*x = LoadedFilesRequest{}
+	mi := &file_braid_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedFilesRequest) ProtoMessage() {}
+
+func (x *LoadedFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedFilesRequest.ProtoReflect.Descriptor instead.
+func (*LoadedFilesRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{80}
+}
+
+func (x *LoadedFilesRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LoadedFilesRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *LoadedFilesRequest) GetFiles() []*FollowedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *LoadedFilesRequest) GetParts() bool {
+	if x != nil {
+		return x.Parts
+	}
+	return false
+}
+
+func (x *LoadedFilesRequest) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+type FollowedFile struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Hashes of the paths that it has had, and of its first row, as in a Fingerprint.
+	Paths         []uint64 `protobuf:"fixed64,2,rep,packed,name=paths,proto3" json:"paths,omitempty"`
+	FirstRow      uint64   `protobuf:"fixed64,3,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	Stream        uint64   `protobuf:"fixed64,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowedFile) Reset() {
+	*x = FollowedFile{}
+	mi := &file_braid_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowedFile) ProtoMessage() {}
+
+func (x *FollowedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowedFile.ProtoReflect.Descriptor instead.
+func (*FollowedFile) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{81}
+}
+
+func (x *FollowedFile) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *FollowedFile) GetPaths() []uint64 {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *FollowedFile) GetFirstRow() uint64 {
+	if x != nil {
+		return x.FirstRow
+	}
+	return 0
+}
+
+func (x *FollowedFile) GetStream() uint64 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+type LoadedFilesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The files that have one of those paths or first rows, and the parts of those streams and files.
+	Files         []*LoadedFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Moment        *SiteMoment   `protobuf:"bytes,2,opt,name=moment,proto3" json:"moment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedFilesResponse) Reset() {
+	*x = LoadedFilesResponse{}
+	mi := &file_braid_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedFilesResponse) ProtoMessage() {}
+
+func (x *LoadedFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedFilesResponse.ProtoReflect.Descriptor instead.
+func (*LoadedFilesResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *LoadedFilesResponse) GetFiles() []*LoadedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *LoadedFilesResponse) GetMoment() *SiteMoment {
+	if x != nil {
+		return x.Moment
+	}
+	return nil
+}
+
+type LoadedFile struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// These are as in its Fingerprint. A part has the path and the first row of its file.
+	Paths    []uint64 `protobuf:"fixed64,2,rep,packed,name=paths,proto3" json:"paths,omitempty"`
+	FirstRow uint64   `protobuf:"fixed64,3,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	Content  []byte   `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	Size     int64    `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
+	// Adjacent parts are joined, unless they are lost.
+	Part *FilePart `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
+	Lost bool      `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The table's version with which a replacement brought it, or else 0.
+	Replacing     int64 `protobuf:"varint,8,opt,name=replacing,proto3" json:"replacing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedFile) Reset() {
+	*x = LoadedFile{}
+	mi := &file_braid_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedFile) ProtoMessage() {}
+
+func (x *LoadedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedFile.ProtoReflect.Descriptor instead.
+func (*LoadedFile) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *LoadedFile) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *LoadedFile) GetPaths() []uint64 {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *LoadedFile) GetFirstRow() uint64 {
+	if x != nil {
+		return x.FirstRow
+	}
+	return 0
+}
+
+func (x *LoadedFile) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *LoadedFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *LoadedFile) GetPart() *FilePart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *LoadedFile) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *LoadedFile) GetReplacing() int64 {
+	if x != nil {
+		return x.Replacing
+	}
+	return 0
+}
+
+type FollowRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// It has a new id for each call, and a loader's name that no other command uses.
+	Command *LoadCommand `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	// What it owes if it is not renewed.
+	Folders []*FoundPartition `protobuf:"bytes,4,rep,name=folders,proto3" json:"folders,omitempty"`
+	// What it owes from now on.
+	Lacks []*FoundPartition `protobuf:"bytes,5,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// Of what it owed before, only these stay: unsearched paths by their first hashes, and the files of these partitions.
+	KeptPaths      []uint64 `protobuf:"fixed64,6,rep,packed,name=kept_paths,json=keptPaths,proto3" json:"kept_paths,omitempty"`
+	KeptPartitions []string `protobuf:"bytes,7,rep,name=kept_partitions,json=keptPartitions,proto3" json:"kept_partitions,omitempty"`
+	// The epoch in which it has compared its files with the site's. In any other, all its debts stay.
+	Epoch         uint64 `protobuf:"fixed64,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowRequest) Reset() {
+	*x = FollowRequest{}
+	mi := &file_braid_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowRequest) ProtoMessage() {}
+
+func (x *FollowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
+func (*FollowRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *FollowRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *FollowRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *FollowRequest) GetCommand() *LoadCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetFolders() []*FoundPartition {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetLacks() []*FoundPartition {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetKeptPaths() []uint64 {
+	if x != nil {
+		return x.KeptPaths
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetKeptPartitions() []string {
+	if x != nil {
+		return x.KeptPartitions
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type AnnounceLoadRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Table   string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -6851,7 +7436,7 @@ type AnnounceLoadRequest struct {
 
 func (x *AnnounceLoadRequest) Reset() {
 	*x = AnnounceLoadRequest{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +7448,7 @@ func (x *AnnounceLoadRequest) String() string {
 func (*AnnounceLoadRequest) ProtoMessage() {}
 
 func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6876,7 +7461,7 @@ func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceLoadRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *AnnounceLoadRequest) GetTable() string {
@@ -6939,7 +7524,7 @@ type LoadCommand struct {
 
 func (x *LoadCommand) Reset() {
 	*x = LoadCommand{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6951,7 +7536,7 @@ func (x *LoadCommand) String() string {
 func (*LoadCommand) ProtoMessage() {}
 
 func (x *LoadCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6964,7 +7549,7 @@ func (x *LoadCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCommand.ProtoReflect.Descriptor instead.
 func (*LoadCommand) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *LoadCommand) GetId() string {
@@ -7010,7 +7595,7 @@ type FoundPartition struct {
 
 func (x *FoundPartition) Reset() {
 	*x = FoundPartition{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +7607,7 @@ func (x *FoundPartition) String() string {
 func (*FoundPartition) ProtoMessage() {}
 
 func (x *FoundPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +7620,7 @@ func (x *FoundPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundPartition.ProtoReflect.Descriptor instead.
 func (*FoundPartition) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FoundPartition) GetName() string {
@@ -7080,7 +7665,7 @@ type FoundFile struct {
 
 func (x *FoundFile) Reset() {
 	*x = FoundFile{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7677,7 @@ func (x *FoundFile) String() string {
 func (*FoundFile) ProtoMessage() {}
 
 func (x *FoundFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7690,7 @@ func (x *FoundFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundFile.ProtoReflect.Descriptor instead.
 func (*FoundFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *FoundFile) GetPath() uint64 {
@@ -7151,7 +7736,7 @@ type UnsearchedPath struct {
 
 func (x *UnsearchedPath) Reset() {
 	*x = UnsearchedPath{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7163,7 +7748,7 @@ func (x *UnsearchedPath) String() string {
 func (*UnsearchedPath) ProtoMessage() {}
 
 func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7176,7 +7761,7 @@ func (x *UnsearchedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsearchedPath.ProtoReflect.Descriptor instead.
 func (*UnsearchedPath) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *UnsearchedPath) GetWithin() []uint64 {
@@ -7214,7 +7799,7 @@ type ForgoRequest struct {
 
 func (x *ForgoRequest) Reset() {
 	*x = ForgoRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7226,7 +7811,7 @@ func (x *ForgoRequest) String() string {
 func (*ForgoRequest) ProtoMessage() {}
 
 func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7239,7 +7824,7 @@ func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
 func (*ForgoRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ForgoRequest) GetTable() string {
@@ -7304,7 +7889,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7316,7 +7901,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7329,7 +7914,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -7477,7 +8062,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7489,7 +8074,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7502,7 +8087,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -7663,7 +8248,7 @@ type Lookalike struct {
 
 func (x *Lookalike) Reset() {
 	*x = Lookalike{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7675,7 +8260,7 @@ func (x *Lookalike) String() string {
 func (*Lookalike) ProtoMessage() {}
 
 func (x *Lookalike) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7688,7 +8273,7 @@ func (x *Lookalike) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
 func (*Lookalike) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Lookalike) GetId() []byte {
@@ -7750,7 +8335,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7762,7 +8347,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7775,7 +8360,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Load) GetId() string {
@@ -7834,7 +8419,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7846,7 +8431,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7859,7 +8444,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -7902,7 +8487,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7914,7 +8499,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7927,7 +8512,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -7957,7 +8542,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7969,7 +8554,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7982,7 +8567,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -8024,7 +8609,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8036,7 +8621,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8049,7 +8634,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -8105,7 +8690,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8117,7 +8702,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8130,7 +8715,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -8160,7 +8745,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8172,7 +8757,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8185,7 +8770,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -8219,7 +8804,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8231,7 +8816,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8244,7 +8829,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -8263,7 +8848,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8275,7 +8860,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8288,7 +8873,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -8311,7 +8896,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8323,7 +8908,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8336,7 +8921,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -8380,7 +8965,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8392,7 +8977,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[97]
+	mi := &file_braid_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8405,7 +8990,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{97}
+	return file_braid_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -8473,7 +9058,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8485,7 +9070,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[98]
+	mi := &file_braid_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8498,7 +9083,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{98}
+	return file_braid_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -8553,7 +9138,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8565,7 +9150,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[99]
+	mi := &file_braid_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8578,7 +9163,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{99}
+	return file_braid_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -8631,7 +9216,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8643,7 +9228,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[100]
+	mi := &file_braid_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8656,7 +9241,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{100}
+	return file_braid_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -8701,7 +9286,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8713,7 +9298,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[101]
+	mi := &file_braid_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8726,7 +9311,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{101}
+	return file_braid_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -8766,7 +9351,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[102]
+	mi := &file_braid_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8778,7 +9363,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[102]
+	mi := &file_braid_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8791,7 +9376,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{102}
+	return file_braid_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Split) GetFile() *File {
@@ -8854,7 +9439,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[103]
+	mi := &file_braid_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8866,7 +9451,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[103]
+	mi := &file_braid_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8879,7 +9464,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{103}
+	return file_braid_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -8953,7 +9538,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[104]
+	mi := &file_braid_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8965,7 +9550,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[104]
+	mi := &file_braid_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8978,7 +9563,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{104}
+	return file_braid_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *User) GetName() string {
@@ -9022,7 +9607,7 @@ type GrantsRequest struct {
 
 func (x *GrantsRequest) Reset() {
 	*x = GrantsRequest{}
-	mi := &file_braid_proto_msgTypes[105]
+	mi := &file_braid_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9034,7 +9619,7 @@ func (x *GrantsRequest) String() string {
 func (*GrantsRequest) ProtoMessage() {}
 
 func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[105]
+	mi := &file_braid_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9047,7 +9632,7 @@ func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantsRequest.ProtoReflect.Descriptor instead.
 func (*GrantsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{105}
+	return file_braid_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *GrantsRequest) GetTable() string {
@@ -9081,7 +9666,7 @@ type GrantsResponse struct {
 
 func (x *GrantsResponse) Reset() {
 	*x = GrantsResponse{}
-	mi := &file_braid_proto_msgTypes[106]
+	mi := &file_braid_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9093,7 +9678,7 @@ func (x *GrantsResponse) String() string {
 func (*GrantsResponse) ProtoMessage() {}
 
 func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[106]
+	mi := &file_braid_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9106,7 +9691,7 @@ func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantsResponse.ProtoReflect.Descriptor instead.
 func (*GrantsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{106}
+	return file_braid_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *GrantsResponse) GetGrants() []*Grant {
@@ -9131,7 +9716,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_braid_proto_msgTypes[107]
+	mi := &file_braid_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9143,7 +9728,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[107]
+	mi := &file_braid_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9156,7 +9741,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{107}
+	return file_braid_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *Grant) GetTable() string {
@@ -9191,7 +9776,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[108]
+	mi := &file_braid_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9203,7 +9788,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[108]
+	mi := &file_braid_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9216,7 +9801,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{108}
+	return file_braid_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -9243,7 +9828,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[109]
+	mi := &file_braid_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9255,7 +9840,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[109]
+	mi := &file_braid_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9268,7 +9853,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{109}
+	return file_braid_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -9293,7 +9878,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[110]
+	mi := &file_braid_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9305,7 +9890,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[110]
+	mi := &file_braid_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9318,7 +9903,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{110}
+	return file_braid_proto_rawDescGZIP(), []int{117}
 }
 
 type UsersResponse struct {
@@ -9330,7 +9915,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[111]
+	mi := &file_braid_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9342,7 +9927,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[111]
+	mi := &file_braid_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9355,7 +9940,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{111}
+	return file_braid_proto_rawDescGZIP(), []int{118}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -9376,7 +9961,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[112]
+	mi := &file_braid_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9388,7 +9973,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[112]
+	mi := &file_braid_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9401,7 +9986,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{112}
+	return file_braid_proto_rawDescGZIP(), []int{119}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -9427,7 +10012,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[113]
+	mi := &file_braid_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9439,7 +10024,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[113]
+	mi := &file_braid_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9452,7 +10037,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{113}
+	return file_braid_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -9485,7 +10070,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[114]
+	mi := &file_braid_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9497,7 +10082,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[114]
+	mi := &file_braid_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9510,7 +10095,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{114}
+	return file_braid_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *Node) GetName() string {
@@ -9584,7 +10169,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[115]
+	mi := &file_braid_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9596,7 +10181,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[115]
+	mi := &file_braid_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9609,7 +10194,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{115}
+	return file_braid_proto_rawDescGZIP(), []int{122}
 }
 
 type NodesResponse struct {
@@ -9625,7 +10210,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[116]
+	mi := &file_braid_proto_msgTypes[123]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9637,7 +10222,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[116]
+	mi := &file_braid_proto_msgTypes[123]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9650,7 +10235,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{116}
+	return file_braid_proto_rawDescGZIP(), []int{123}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -9682,7 +10267,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[117]
+	mi := &file_braid_proto_msgTypes[124]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9694,7 +10279,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[117]
+	mi := &file_braid_proto_msgTypes[124]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9707,7 +10292,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{117}
+	return file_braid_proto_rawDescGZIP(), []int{124}
 }
 
 type DoctorResponse struct {
@@ -9720,7 +10305,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[118]
+	mi := &file_braid_proto_msgTypes[125]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9732,7 +10317,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[118]
+	mi := &file_braid_proto_msgTypes[125]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9745,7 +10330,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{118}
+	return file_braid_proto_rawDescGZIP(), []int{125}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -9770,7 +10355,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[119]
+	mi := &file_braid_proto_msgTypes[126]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9782,7 +10367,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[119]
+	mi := &file_braid_proto_msgTypes[126]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9795,7 +10380,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{119}
+	return file_braid_proto_rawDescGZIP(), []int{126}
 }
 
 func (x *Finding) GetCheck() string {
@@ -9837,7 +10422,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[120]
+	mi := &file_braid_proto_msgTypes[127]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9849,7 +10434,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[120]
+	mi := &file_braid_proto_msgTypes[127]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9862,7 +10447,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{120}
+	return file_braid_proto_rawDescGZIP(), []int{127}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -9891,7 +10476,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[121]
+	mi := &file_braid_proto_msgTypes[128]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9903,7 +10488,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[121]
+	mi := &file_braid_proto_msgTypes[128]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9916,7 +10501,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{121}
+	return file_braid_proto_rawDescGZIP(), []int{128}
 }
 
 func (x *Invitation) GetToken() string {
@@ -9956,7 +10541,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[122]
+	mi := &file_braid_proto_msgTypes[129]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9968,7 +10553,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[122]
+	mi := &file_braid_proto_msgTypes[129]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9981,7 +10566,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{122}
+	return file_braid_proto_rawDescGZIP(), []int{129}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -10022,7 +10607,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[123]
+	mi := &file_braid_proto_msgTypes[130]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10034,7 +10619,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[123]
+	mi := &file_braid_proto_msgTypes[130]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10047,7 +10632,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{123}
+	return file_braid_proto_rawDescGZIP(), []int{130}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -10066,7 +10651,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[124]
+	mi := &file_braid_proto_msgTypes[131]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10078,7 +10663,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[124]
+	mi := &file_braid_proto_msgTypes[131]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10091,7 +10676,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{124}
+	return file_braid_proto_rawDescGZIP(), []int{131}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -10113,7 +10698,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[125]
+	mi := &file_braid_proto_msgTypes[132]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10125,7 +10710,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[125]
+	mi := &file_braid_proto_msgTypes[132]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10138,7 +10723,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{125}
+	return file_braid_proto_rawDescGZIP(), []int{132}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -10195,7 +10780,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[126]
+	mi := &file_braid_proto_msgTypes[133]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10207,7 +10792,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[126]
+	mi := &file_braid_proto_msgTypes[133]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10220,7 +10805,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{126}
+	return file_braid_proto_rawDescGZIP(), []int{133}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -10343,7 +10928,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[127]
+	mi := &file_braid_proto_msgTypes[134]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10355,7 +10940,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[127]
+	mi := &file_braid_proto_msgTypes[134]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10368,7 +10953,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{127}
+	return file_braid_proto_rawDescGZIP(), []int{134}
 }
 
 type BackupSavedRequest struct {
@@ -10380,7 +10965,7 @@ type BackupSavedRequest struct {
 
 func (x *BackupSavedRequest) Reset() {
 	*x = BackupSavedRequest{}
-	mi := &file_braid_proto_msgTypes[128]
+	mi := &file_braid_proto_msgTypes[135]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10392,7 +10977,7 @@ func (x *BackupSavedRequest) String() string {
 func (*BackupSavedRequest) ProtoMessage() {}
 
 func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[128]
+	mi := &file_braid_proto_msgTypes[135]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10405,7 +10990,7 @@ func (x *BackupSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSavedRequest.ProtoReflect.Descriptor instead.
 func (*BackupSavedRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{128}
+	return file_braid_proto_rawDescGZIP(), []int{135}
 }
 
 func (x *BackupSavedRequest) GetId() string {
@@ -10435,7 +11020,7 @@ type Environment struct {
 
 func (x *Environment) Reset() {
 	*x = Environment{}
-	mi := &file_braid_proto_msgTypes[129]
+	mi := &file_braid_proto_msgTypes[136]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10447,7 +11032,7 @@ func (x *Environment) String() string {
 func (*Environment) ProtoMessage() {}
 
 func (x *Environment) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[129]
+	mi := &file_braid_proto_msgTypes[136]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10460,7 +11045,7 @@ func (x *Environment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Environment.ProtoReflect.Descriptor instead.
 func (*Environment) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{129}
+	return file_braid_proto_rawDescGZIP(), []int{136}
 }
 
 func (x *Environment) GetName() string {
@@ -10522,7 +11107,7 @@ type EnvironmentsRequest struct {
 
 func (x *EnvironmentsRequest) Reset() {
 	*x = EnvironmentsRequest{}
-	mi := &file_braid_proto_msgTypes[130]
+	mi := &file_braid_proto_msgTypes[137]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10534,7 +11119,7 @@ func (x *EnvironmentsRequest) String() string {
 func (*EnvironmentsRequest) ProtoMessage() {}
 
 func (x *EnvironmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[130]
+	mi := &file_braid_proto_msgTypes[137]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10547,7 +11132,7 @@ func (x *EnvironmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvironmentsRequest.ProtoReflect.Descriptor instead.
 func (*EnvironmentsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{130}
+	return file_braid_proto_rawDescGZIP(), []int{137}
 }
 
 func (x *EnvironmentsRequest) GetPlatform() bool {
@@ -10569,7 +11154,7 @@ type EnvironmentsResponse struct {
 
 func (x *EnvironmentsResponse) Reset() {
 	*x = EnvironmentsResponse{}
-	mi := &file_braid_proto_msgTypes[131]
+	mi := &file_braid_proto_msgTypes[138]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10581,7 +11166,7 @@ func (x *EnvironmentsResponse) String() string {
 func (*EnvironmentsResponse) ProtoMessage() {}
 
 func (x *EnvironmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[131]
+	mi := &file_braid_proto_msgTypes[138]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10594,7 +11179,7 @@ func (x *EnvironmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnvironmentsResponse.ProtoReflect.Descriptor instead.
 func (*EnvironmentsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{131}
+	return file_braid_proto_rawDescGZIP(), []int{138}
 }
 
 func (x *EnvironmentsResponse) GetEnvironments() []*Environment {
@@ -10631,7 +11216,7 @@ type BeginEnvironmentRequest struct {
 
 func (x *BeginEnvironmentRequest) Reset() {
 	*x = BeginEnvironmentRequest{}
-	mi := &file_braid_proto_msgTypes[132]
+	mi := &file_braid_proto_msgTypes[139]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10643,7 +11228,7 @@ func (x *BeginEnvironmentRequest) String() string {
 func (*BeginEnvironmentRequest) ProtoMessage() {}
 
 func (x *BeginEnvironmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[132]
+	mi := &file_braid_proto_msgTypes[139]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10656,7 +11241,7 @@ func (x *BeginEnvironmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEnvironmentRequest.ProtoReflect.Descriptor instead.
 func (*BeginEnvironmentRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{132}
+	return file_braid_proto_rawDescGZIP(), []int{139}
 }
 
 func (x *BeginEnvironmentRequest) GetName() string {
@@ -10697,7 +11282,7 @@ type AddEnvironmentRequest struct {
 
 func (x *AddEnvironmentRequest) Reset() {
 	*x = AddEnvironmentRequest{}
-	mi := &file_braid_proto_msgTypes[133]
+	mi := &file_braid_proto_msgTypes[140]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10709,7 +11294,7 @@ func (x *AddEnvironmentRequest) String() string {
 func (*AddEnvironmentRequest) ProtoMessage() {}
 
 func (x *AddEnvironmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[133]
+	mi := &file_braid_proto_msgTypes[140]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10722,7 +11307,7 @@ func (x *AddEnvironmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEnvironmentRequest.ProtoReflect.Descriptor instead.
 func (*AddEnvironmentRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{133}
+	return file_braid_proto_rawDescGZIP(), []int{140}
 }
 
 func (x *AddEnvironmentRequest) GetBuild() string {
@@ -10753,7 +11338,7 @@ type AddEnvironmentResponse struct {
 
 func (x *AddEnvironmentResponse) Reset() {
 	*x = AddEnvironmentResponse{}
-	mi := &file_braid_proto_msgTypes[134]
+	mi := &file_braid_proto_msgTypes[141]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10765,7 +11350,7 @@ func (x *AddEnvironmentResponse) String() string {
 func (*AddEnvironmentResponse) ProtoMessage() {}
 
 func (x *AddEnvironmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[134]
+	mi := &file_braid_proto_msgTypes[141]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10778,7 +11363,7 @@ func (x *AddEnvironmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddEnvironmentResponse.ProtoReflect.Descriptor instead.
 func (*AddEnvironmentResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{134}
+	return file_braid_proto_rawDescGZIP(), []int{141}
 }
 
 func (x *AddEnvironmentResponse) GetEnvironment() *Environment {
@@ -10821,7 +11406,7 @@ type RemoveEnvironmentRequest struct {
 
 func (x *RemoveEnvironmentRequest) Reset() {
 	*x = RemoveEnvironmentRequest{}
-	mi := &file_braid_proto_msgTypes[135]
+	mi := &file_braid_proto_msgTypes[142]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10833,7 +11418,7 @@ func (x *RemoveEnvironmentRequest) String() string {
 func (*RemoveEnvironmentRequest) ProtoMessage() {}
 
 func (x *RemoveEnvironmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[135]
+	mi := &file_braid_proto_msgTypes[142]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10846,7 +11431,7 @@ func (x *RemoveEnvironmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveEnvironmentRequest.ProtoReflect.Descriptor instead.
 func (*RemoveEnvironmentRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{135}
+	return file_braid_proto_rawDescGZIP(), []int{142}
 }
 
 func (x *RemoveEnvironmentRequest) GetName() string {
@@ -11455,7 +12040,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xec\x02\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\x94\x03\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -11471,8 +12056,57 @@ const file_braid_proto_rawDesc = "" +
 	"realFolder\x12\x12\n" +
 	"\x04size\x18\r \x01(\x03R\x04size\x12\x14\n" +
 	"\x05inode\x18\x0e \x01(\aR\x05inode\x12\x1b\n" +
-	"\tlast_line\x18\x0f \x01(\rR\blastLineJ\x04\b\n" +
-	"\x10\v\"\x83\x02\n" +
+	"\tlast_line\x18\x0f \x01(\rR\blastLine\x12&\n" +
+	"\x04part\x18\x10 \x01(\v2\x12.braid.v1.FilePartR\x04partJ\x04\b\n" +
+	"\x10\v\"\xd5\x01\n" +
+	"\bFilePart\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x03R\x02to\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\x06R\x04path\x12\x1b\n" +
+	"\tfirst_row\x18\b \x01(\x06R\bfirstRow\x12\x12\n" +
+	"\x04sent\x18\x06 \x01(\x03R\x04sent\x12.\n" +
+	"\achecked\x18\a \x01(\v2\x14.braid.v1.SiteMomentR\achecked\"X\n" +
+	"\n" +
+	"SiteMoment\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x03R\bposition\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"\x96\x01\n" +
+	"\x12LoadedFilesRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12,\n" +
+	"\x05files\x18\x03 \x03(\v2\x16.braid.v1.FollowedFileR\x05files\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\bR\x05parts\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"w\n" +
+	"\fFollowedFile\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\x06R\x05paths\x12\x1b\n" +
+	"\tfirst_row\x18\x03 \x01(\x06R\bfirstRow\x12\x16\n" +
+	"\x06stream\x18\x04 \x01(\x06R\x06stream\"o\n" +
+	"\x13LoadedFilesResponse\x12*\n" +
+	"\x05files\x18\x01 \x03(\v2\x14.braid.v1.LoadedFileR\x05files\x12,\n" +
+	"\x06moment\x18\x02 \x01(\v2\x14.braid.v1.SiteMomentR\x06moment\"\xe5\x01\n" +
+	"\n" +
+	"LoadedFile\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\x06R\x05paths\x12\x1b\n" +
+	"\tfirst_row\x18\x03 \x01(\x06R\bfirstRow\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\x12&\n" +
+	"\x04part\x18\x06 \x01(\v2\x12.braid.v1.FilePartR\x04part\x12\x12\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\x12\x1c\n" +
+	"\treplacing\x18\b \x01(\x03R\treplacing\"\xac\x02\n" +
+	"\rFollowRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12/\n" +
+	"\acommand\x18\x03 \x01(\v2\x15.braid.v1.LoadCommandR\acommand\x122\n" +
+	"\afolders\x18\x04 \x03(\v2\x18.braid.v1.FoundPartitionR\afolders\x12.\n" +
+	"\x05lacks\x18\x05 \x03(\v2\x18.braid.v1.FoundPartitionR\x05lacks\x12\x1d\n" +
+	"\n" +
+	"kept_paths\x18\x06 \x03(\x06R\tkeptPaths\x12'\n" +
+	"\x0fkept_partitions\x18\a \x03(\tR\x0ekeptPartitions\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x06R\x05epoch\"\x83\x02\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12/\n" +
@@ -11805,7 +12439,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05FOUND\x10\x01\x12\v\n" +
 	"\aGAVE_UP\x10\x02\x12\n" +
 	"\n" +
-	"\x06LOADED\x10\x032\xb9\x1b\n" +
+	"\x06LOADED\x10\x032\xb8\x1c\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -11838,7 +12472,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Revert\x12\x17.braid.v1.RevertRequest\x1a\x18.braid.v1.RevertResponse\x12;\n" +
 	"\x06Attach\x12\x17.braid.v1.AttachRequest\x1a\x18.braid.v1.AttachResponse\x121\n" +
 	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12=\n" +
-	"\fAnnounceLoad\x12\x1d.braid.v1.AnnounceLoadRequest\x1a\x0e.braid.v1.Load\x12/\n" +
+	"\fAnnounceLoad\x12\x1d.braid.v1.AnnounceLoadRequest\x1a\x0e.braid.v1.Load\x121\n" +
+	"\x06Follow\x12\x17.braid.v1.FollowRequest\x1a\x0e.braid.v1.Done\x12J\n" +
+	"\vLoadedFiles\x12\x1c.braid.v1.LoadedFilesRequest\x1a\x1d.braid.v1.LoadedFilesResponse\x12/\n" +
 	"\x05Forgo\x12\x16.braid.v1.ForgoRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x12J\n" +
@@ -11885,7 +12521,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 141)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 148)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                       // 0: braid.v1.State
 	(LoadStage)(0),                   // 1: braid.v1.LoadStage
@@ -11968,109 +12604,116 @@ var file_braid_proto_goTypes = []any{
 	(*RevertResponse)(nil),           // 78: braid.v1.RevertResponse
 	(*Source)(nil),                   // 79: braid.v1.Source
 	(*Fingerprint)(nil),              // 80: braid.v1.Fingerprint
-	(*AnnounceLoadRequest)(nil),      // 81: braid.v1.AnnounceLoadRequest
-	(*LoadCommand)(nil),              // 82: braid.v1.LoadCommand
-	(*FoundPartition)(nil),           // 83: braid.v1.FoundPartition
-	(*FoundFile)(nil),                // 84: braid.v1.FoundFile
-	(*UnsearchedPath)(nil),           // 85: braid.v1.UnsearchedPath
-	(*ForgoRequest)(nil),             // 86: braid.v1.ForgoRequest
-	(*BeginLoadRequest)(nil),         // 87: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),        // 88: braid.v1.BeginLoadResponse
-	(*Lookalike)(nil),                // 89: braid.v1.Lookalike
-	(*Load)(nil),                     // 90: braid.v1.Load
-	(*PutSplitRequest)(nil),          // 91: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),         // 92: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),        // 93: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),        // 94: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),         // 95: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),       // 96: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),      // 97: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),           // 98: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),          // 99: braid.v1.ReadersResponse
-	(*SharedFile)(nil),               // 100: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),         // 101: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),               // 102: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),        // 103: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),          // 104: braid.v1.FileDescription
-	(*Split)(nil),                    // 105: braid.v1.Split
-	(*ColumnStats)(nil),              // 106: braid.v1.ColumnStats
-	(*User)(nil),                     // 107: braid.v1.User
-	(*GrantsRequest)(nil),            // 108: braid.v1.GrantsRequest
-	(*GrantsResponse)(nil),           // 109: braid.v1.GrantsResponse
-	(*Grant)(nil),                    // 110: braid.v1.Grant
-	(*CapPriorityRequest)(nil),       // 111: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),          // 112: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),             // 113: braid.v1.UsersRequest
-	(*UsersResponse)(nil),            // 114: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),           // 115: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),        // 116: braid.v1.RevokeUserRequest
-	(*Node)(nil),                     // 117: braid.v1.Node
-	(*NodesRequest)(nil),             // 118: braid.v1.NodesRequest
-	(*NodesResponse)(nil),            // 119: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),            // 120: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),           // 121: braid.v1.DoctorResponse
-	(*Finding)(nil),                  // 122: braid.v1.Finding
-	(*InviteRequest)(nil),            // 123: braid.v1.InviteRequest
-	(*Invitation)(nil),               // 124: braid.v1.Invitation
-	(*DrainRequest)(nil),             // 125: braid.v1.DrainRequest
-	(*DrainResponse)(nil),            // 126: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),       // 127: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),            // 128: braid.v1.RemoveRequest
-	(*Policy)(nil),                   // 129: braid.v1.Policy
-	(*BackupRequest)(nil),            // 130: braid.v1.BackupRequest
-	(*BackupSavedRequest)(nil),       // 131: braid.v1.BackupSavedRequest
-	(*Environment)(nil),              // 132: braid.v1.Environment
-	(*EnvironmentsRequest)(nil),      // 133: braid.v1.EnvironmentsRequest
-	(*EnvironmentsResponse)(nil),     // 134: braid.v1.EnvironmentsResponse
-	(*BeginEnvironmentRequest)(nil),  // 135: braid.v1.BeginEnvironmentRequest
-	(*AddEnvironmentRequest)(nil),    // 136: braid.v1.AddEnvironmentRequest
-	(*AddEnvironmentResponse)(nil),   // 137: braid.v1.AddEnvironmentResponse
-	(*RemoveEnvironmentRequest)(nil), // 138: braid.v1.RemoveEnvironmentRequest
-	nil,                              // 139: braid.v1.SubmitRequest.InputsEntry
-	nil,                              // 140: braid.v1.Program.FilesEntry
-	nil,                              // 141: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                              // 142: braid.v1.AttachRequest.TypesEntry
-	nil,                              // 143: braid.v1.Policy.EgressPricesEntry
-	(*timestamppb.Timestamp)(nil),    // 144: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 145: google.protobuf.Duration
+	(*FilePart)(nil),                 // 81: braid.v1.FilePart
+	(*SiteMoment)(nil),               // 82: braid.v1.SiteMoment
+	(*LoadedFilesRequest)(nil),       // 83: braid.v1.LoadedFilesRequest
+	(*FollowedFile)(nil),             // 84: braid.v1.FollowedFile
+	(*LoadedFilesResponse)(nil),      // 85: braid.v1.LoadedFilesResponse
+	(*LoadedFile)(nil),               // 86: braid.v1.LoadedFile
+	(*FollowRequest)(nil),            // 87: braid.v1.FollowRequest
+	(*AnnounceLoadRequest)(nil),      // 88: braid.v1.AnnounceLoadRequest
+	(*LoadCommand)(nil),              // 89: braid.v1.LoadCommand
+	(*FoundPartition)(nil),           // 90: braid.v1.FoundPartition
+	(*FoundFile)(nil),                // 91: braid.v1.FoundFile
+	(*UnsearchedPath)(nil),           // 92: braid.v1.UnsearchedPath
+	(*ForgoRequest)(nil),             // 93: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),         // 94: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),        // 95: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),                // 96: braid.v1.Lookalike
+	(*Load)(nil),                     // 97: braid.v1.Load
+	(*PutSplitRequest)(nil),          // 98: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),         // 99: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),        // 100: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),        // 101: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),         // 102: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),       // 103: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),      // 104: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),           // 105: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),          // 106: braid.v1.ReadersResponse
+	(*SharedFile)(nil),               // 107: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),         // 108: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),               // 109: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),        // 110: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),          // 111: braid.v1.FileDescription
+	(*Split)(nil),                    // 112: braid.v1.Split
+	(*ColumnStats)(nil),              // 113: braid.v1.ColumnStats
+	(*User)(nil),                     // 114: braid.v1.User
+	(*GrantsRequest)(nil),            // 115: braid.v1.GrantsRequest
+	(*GrantsResponse)(nil),           // 116: braid.v1.GrantsResponse
+	(*Grant)(nil),                    // 117: braid.v1.Grant
+	(*CapPriorityRequest)(nil),       // 118: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),          // 119: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),             // 120: braid.v1.UsersRequest
+	(*UsersResponse)(nil),            // 121: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),           // 122: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),        // 123: braid.v1.RevokeUserRequest
+	(*Node)(nil),                     // 124: braid.v1.Node
+	(*NodesRequest)(nil),             // 125: braid.v1.NodesRequest
+	(*NodesResponse)(nil),            // 126: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),            // 127: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),           // 128: braid.v1.DoctorResponse
+	(*Finding)(nil),                  // 129: braid.v1.Finding
+	(*InviteRequest)(nil),            // 130: braid.v1.InviteRequest
+	(*Invitation)(nil),               // 131: braid.v1.Invitation
+	(*DrainRequest)(nil),             // 132: braid.v1.DrainRequest
+	(*DrainResponse)(nil),            // 133: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),       // 134: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),            // 135: braid.v1.RemoveRequest
+	(*Policy)(nil),                   // 136: braid.v1.Policy
+	(*BackupRequest)(nil),            // 137: braid.v1.BackupRequest
+	(*BackupSavedRequest)(nil),       // 138: braid.v1.BackupSavedRequest
+	(*Environment)(nil),              // 139: braid.v1.Environment
+	(*EnvironmentsRequest)(nil),      // 140: braid.v1.EnvironmentsRequest
+	(*EnvironmentsResponse)(nil),     // 141: braid.v1.EnvironmentsResponse
+	(*BeginEnvironmentRequest)(nil),  // 142: braid.v1.BeginEnvironmentRequest
+	(*AddEnvironmentRequest)(nil),    // 143: braid.v1.AddEnvironmentRequest
+	(*AddEnvironmentResponse)(nil),   // 144: braid.v1.AddEnvironmentResponse
+	(*RemoveEnvironmentRequest)(nil), // 145: braid.v1.RemoveEnvironmentRequest
+	nil,                              // 146: braid.v1.SubmitRequest.InputsEntry
+	nil,                              // 147: braid.v1.Program.FilesEntry
+	nil,                              // 148: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                              // 149: braid.v1.AttachRequest.TypesEntry
+	nil,                              // 150: braid.v1.Policy.EgressPricesEntry
+	(*timestamppb.Timestamp)(nil),    // 151: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 152: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	144, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	144, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	144, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	151, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	151, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	151, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	5,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	145, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	139, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	152, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	146, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	9,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	8,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
 	7,   // 9: braid.v1.SubmitRequest.deferral:type_name -> braid.v1.Deferral
-	145, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	140, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	145, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	152, // 10: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	147, // 11: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	152, // 12: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	0,   // 13: braid.v1.JobsRequest.state:type_name -> braid.v1.State
 	4,   // 14: braid.v1.Change.job:type_name -> braid.v1.Job
 	4,   // 15: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	145, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	152, // 16: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	24,  // 17: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	145, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	152, // 18: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	23,  // 19: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
 	22,  // 20: braid.v1.JobStatus.links:type_name -> braid.v1.LinkTraffic
 	16,  // 21: braid.v1.JobStatus.waits:type_name -> braid.v1.Wait
-	145, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
+	152, // 22: braid.v1.JobStatus.cpu:type_name -> google.protobuf.Duration
 	17,  // 23: braid.v1.JobStatus.stage_times:type_name -> braid.v1.StageTimes
-	144, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
-	144, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
-	145, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
-	144, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
-	144, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
-	144, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
-	144, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
+	151, // 24: braid.v1.Wait.began:type_name -> google.protobuf.Timestamp
+	151, // 25: braid.v1.Wait.ended:type_name -> google.protobuf.Timestamp
+	152, // 26: braid.v1.Wait.length:type_name -> google.protobuf.Duration
+	151, // 27: braid.v1.StageTimes.began:type_name -> google.protobuf.Timestamp
+	151, // 28: braid.v1.StageTimes.mapped:type_name -> google.protobuf.Timestamp
+	151, // 29: braid.v1.StageTimes.ended:type_name -> google.protobuf.Timestamp
+	151, // 30: braid.v1.ForecastResponse.end:type_name -> google.protobuf.Timestamp
 	21,  // 31: braid.v1.ForecastResponse.chain:type_name -> braid.v1.ForecastJob
 	21,  // 32: braid.v1.ForecastResponse.held:type_name -> braid.v1.ForecastJob
-	144, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
-	144, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
-	144, // 35: braid.v1.LastLoad.watermark:type_name -> google.protobuf.Timestamp
+	151, // 33: braid.v1.ForecastJob.end:type_name -> google.protobuf.Timestamp
+	151, // 34: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	151, // 35: braid.v1.LastLoad.watermark:type_name -> google.protobuf.Timestamp
 	30,  // 36: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	31,  // 37: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	26,  // 38: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -12079,12 +12722,12 @@ var file_braid_proto_depIdxs = []int32{
 	28,  // 41: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	29,  // 42: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	32,  // 43: braid.v1.Group.moves:type_name -> braid.v1.Move
-	145, // 44: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	152, // 44: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	38,  // 45: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	40,  // 46: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	15,  // 47: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	37,  // 48: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	145, // 49: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	152, // 49: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	39,  // 50: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	25,  // 51: braid.v1.Stage.reuse:type_name -> braid.v1.Reuse
 	4,   // 52: braid.v1.Output.job:type_name -> braid.v1.Job
@@ -12095,11 +12738,11 @@ var file_braid_proto_depIdxs = []int32{
 	42,  // 57: braid.v1.ReadPlan.output:type_name -> braid.v1.Output
 	49,  // 58: braid.v1.ReadPlan.selection:type_name -> braid.v1.Selection
 	8,   // 59: braid.v1.ReadPlan.limits:type_name -> braid.v1.Limits
-	144, // 60: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
+	151, // 60: braid.v1.Selection.now:type_name -> google.protobuf.Timestamp
 	49,  // 61: braid.v1.SelectPartRequest.selection:type_name -> braid.v1.Selection
 	45,  // 62: braid.v1.SelectPartRequest.segment:type_name -> braid.v1.Segment
 	44,  // 63: braid.v1.SelectedPart.part:type_name -> braid.v1.Part
-	145, // 64: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
+	152, // 64: braid.v1.SelectedPart.took:type_name -> google.protobuf.Duration
 	55,  // 65: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
 	2,   // 66: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
 	40,  // 67: braid.v1.Relation.columns:type_name -> braid.v1.Column
@@ -12108,201 +12751,214 @@ var file_braid_proto_depIdxs = []int32{
 	59,  // 70: braid.v1.Table.sites:type_name -> braid.v1.TableSite
 	65,  // 71: braid.v1.Table.watermark:type_name -> braid.v1.Watermark
 	66,  // 72: braid.v1.Table.residency:type_name -> braid.v1.Residency
-	141, // 73: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	144, // 74: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
-	144, // 75: braid.v1.TableSite.watermark:type_name -> google.protobuf.Timestamp
-	142, // 76: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	148, // 73: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	151, // 74: braid.v1.TableSite.last_load:type_name -> google.protobuf.Timestamp
+	151, // 75: braid.v1.TableSite.watermark:type_name -> google.protobuf.Timestamp
+	149, // 76: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	61,  // 77: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	65,  // 78: braid.v1.DeclareRequest.watermark:type_name -> braid.v1.Watermark
-	145, // 79: braid.v1.Watermark.lateness:type_name -> google.protobuf.Duration
+	152, // 79: braid.v1.Watermark.lateness:type_name -> google.protobuf.Duration
 	66,  // 80: braid.v1.RestrictRequest.residency:type_name -> braid.v1.Residency
 	66,  // 81: braid.v1.RestrictResponse.residency:type_name -> braid.v1.Residency
-	144, // 82: braid.v1.SealRequest.through:type_name -> google.protobuf.Timestamp
+	151, // 82: braid.v1.SealRequest.through:type_name -> google.protobuf.Timestamp
 	76,  // 83: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	4,   // 84: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	144, // 85: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	144, // 86: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	151, // 85: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	151, // 86: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	4,   // 87: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	80,  // 88: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	82,  // 89: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
-	1,   // 90: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
-	83,  // 91: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
-	84,  // 92: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
-	85,  // 93: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
-	79,  // 94: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	82,  // 95: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
-	90,  // 96: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	79,  // 97: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	40,  // 98: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	79,  // 99: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	89,  // 100: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
-	90,  // 101: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	43,  // 102: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	90,  // 103: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	40,  // 104: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	105, // 105: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	90,  // 106: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	40,  // 107: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	43,  // 108: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	105, // 109: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	90,  // 110: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	90,  // 111: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	43,  // 112: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	100, // 113: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	61,  // 114: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	102, // 115: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	90,  // 116: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	40,  // 117: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	104, // 118: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	105, // 119: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	80,  // 120: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	43,  // 121: braid.v1.Split.file:type_name -> braid.v1.File
-	106, // 122: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	110, // 123: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
-	107, // 124: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	107, // 125: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	117, // 126: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	122, // 127: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	145, // 128: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	144, // 129: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	145, // 130: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	145, // 131: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	145, // 132: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	145, // 133: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	145, // 134: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	145, // 135: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	145, // 136: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	145, // 137: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	145, // 138: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
-	8,   // 139: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	143, // 140: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
-	144, // 141: braid.v1.Environment.added:type_name -> google.protobuf.Timestamp
-	132, // 142: braid.v1.EnvironmentsResponse.environments:type_name -> braid.v1.Environment
-	43,  // 143: braid.v1.BeginEnvironmentRequest.chunks:type_name -> braid.v1.File
-	132, // 144: braid.v1.AddEnvironmentResponse.environment:type_name -> braid.v1.Environment
-	6,   // 145: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	11,  // 146: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	10,  // 147: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	10,  // 148: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	12,  // 149: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18,  // 150: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
-	19,  // 151: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
-	33,  // 152: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	34,  // 153: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
-	13,  // 154: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	13,  // 155: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	41,  // 156: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	46,  // 157: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	47,  // 158: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
-	50,  // 159: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
-	56,  // 160: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	53,  // 161: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	108, // 162: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
-	64,  // 163: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	68,  // 164: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
-	67,  // 165: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
-	70,  // 166: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
-	71,  // 167: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	72,  // 168: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	73,  // 169: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	74,  // 170: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	77,  // 171: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	60,  // 172: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	63,  // 173: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	81,  // 174: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	86,  // 175: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
-	87,  // 176: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	91,  // 177: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	96,  // 178: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	98,  // 179: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	101, // 180: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	93,  // 181: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	94,  // 182: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	90,  // 183: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	95,  // 184: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	129, // 185: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	130, // 186: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	131, // 187: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
-	113, // 188: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	115, // 189: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	116, // 190: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	111, // 191: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	112, // 192: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	118, // 193: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	120, // 194: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	123, // 195: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	125, // 196: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	128, // 197: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	127, // 198: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	133, // 199: braid.v1.Braid.Environments:input_type -> braid.v1.EnvironmentsRequest
-	135, // 200: braid.v1.Braid.BeginEnvironment:input_type -> braid.v1.BeginEnvironmentRequest
-	91,  // 201: braid.v1.Braid.PutEnvironmentChunk:input_type -> braid.v1.PutSplitRequest
-	136, // 202: braid.v1.Braid.AddEnvironment:input_type -> braid.v1.AddEnvironmentRequest
-	138, // 203: braid.v1.Braid.RemoveEnvironment:input_type -> braid.v1.RemoveEnvironmentRequest
-	4,   // 204: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	4,   // 205: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	4,   // 206: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	15,  // 207: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	15,  // 208: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15,  // 209: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
-	20,  // 210: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
-	36,  // 211: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	35,  // 212: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
-	14,  // 213: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	14,  // 214: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	42,  // 215: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	52,  // 216: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	48,  // 217: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
-	51,  // 218: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
-	57,  // 219: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	54,  // 220: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	109, // 221: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
-	3,   // 222: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	69,  // 223: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
-	3,   // 224: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
-	3,   // 225: braid.v1.Braid.Release:output_type -> braid.v1.Done
-	3,   // 226: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	3,   // 227: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	3,   // 228: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	75,  // 229: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	78,  // 230: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	62,  // 231: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	3,   // 232: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	90,  // 233: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	3,   // 234: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
-	88,  // 235: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	92,  // 236: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	97,  // 237: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	99,  // 238: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	103, // 239: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	43,  // 240: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	3,   // 241: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	3,   // 242: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	3,   // 243: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	129, // 244: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	52,  // 245: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	3,   // 246: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
-	114, // 247: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	3,   // 248: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	3,   // 249: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	3,   // 250: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	3,   // 251: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	119, // 252: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	121, // 253: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	124, // 254: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	126, // 255: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	3,   // 256: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	3,   // 257: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	134, // 258: braid.v1.Braid.Environments:output_type -> braid.v1.EnvironmentsResponse
-	132, // 259: braid.v1.Braid.BeginEnvironment:output_type -> braid.v1.Environment
-	92,  // 260: braid.v1.Braid.PutEnvironmentChunk:output_type -> braid.v1.PutSplitResponse
-	137, // 261: braid.v1.Braid.AddEnvironment:output_type -> braid.v1.AddEnvironmentResponse
-	3,   // 262: braid.v1.Braid.RemoveEnvironment:output_type -> braid.v1.Done
-	204, // [204:263] is the sub-list for method output_type
-	145, // [145:204] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	81,  // 89: braid.v1.Fingerprint.part:type_name -> braid.v1.FilePart
+	82,  // 90: braid.v1.FilePart.checked:type_name -> braid.v1.SiteMoment
+	84,  // 91: braid.v1.LoadedFilesRequest.files:type_name -> braid.v1.FollowedFile
+	86,  // 92: braid.v1.LoadedFilesResponse.files:type_name -> braid.v1.LoadedFile
+	82,  // 93: braid.v1.LoadedFilesResponse.moment:type_name -> braid.v1.SiteMoment
+	81,  // 94: braid.v1.LoadedFile.part:type_name -> braid.v1.FilePart
+	89,  // 95: braid.v1.FollowRequest.command:type_name -> braid.v1.LoadCommand
+	90,  // 96: braid.v1.FollowRequest.folders:type_name -> braid.v1.FoundPartition
+	90,  // 97: braid.v1.FollowRequest.lacks:type_name -> braid.v1.FoundPartition
+	89,  // 98: braid.v1.AnnounceLoadRequest.command:type_name -> braid.v1.LoadCommand
+	1,   // 99: braid.v1.AnnounceLoadRequest.stage:type_name -> braid.v1.LoadStage
+	90,  // 100: braid.v1.AnnounceLoadRequest.found:type_name -> braid.v1.FoundPartition
+	91,  // 101: braid.v1.FoundPartition.files:type_name -> braid.v1.FoundFile
+	92,  // 102: braid.v1.FoundPartition.unsearched:type_name -> braid.v1.UnsearchedPath
+	79,  // 103: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	89,  // 104: braid.v1.BeginLoadRequest.command:type_name -> braid.v1.LoadCommand
+	97,  // 105: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	79,  // 106: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	40,  // 107: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	79,  // 108: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	96,  // 109: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	97,  // 110: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	43,  // 111: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	97,  // 112: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	40,  // 113: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	112, // 114: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	97,  // 115: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40,  // 116: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43,  // 117: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	112, // 118: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	97,  // 119: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	97,  // 120: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	43,  // 121: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	107, // 122: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	61,  // 123: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	109, // 124: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	97,  // 125: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	40,  // 126: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	111, // 127: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	112, // 128: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	80,  // 129: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	43,  // 130: braid.v1.Split.file:type_name -> braid.v1.File
+	113, // 131: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	117, // 132: braid.v1.GrantsResponse.grants:type_name -> braid.v1.Grant
+	114, // 133: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	114, // 134: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	124, // 135: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	129, // 136: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	152, // 137: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	151, // 138: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	152, // 139: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	152, // 140: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	152, // 141: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	152, // 142: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	152, // 143: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	152, // 144: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	152, // 145: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	152, // 146: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	152, // 147: braid.v1.Policy.backups:type_name -> google.protobuf.Duration
+	8,   // 148: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	150, // 149: braid.v1.Policy.egress_prices:type_name -> braid.v1.Policy.EgressPricesEntry
+	151, // 150: braid.v1.Environment.added:type_name -> google.protobuf.Timestamp
+	139, // 151: braid.v1.EnvironmentsResponse.environments:type_name -> braid.v1.Environment
+	43,  // 152: braid.v1.BeginEnvironmentRequest.chunks:type_name -> braid.v1.File
+	139, // 153: braid.v1.AddEnvironmentResponse.environment:type_name -> braid.v1.Environment
+	6,   // 154: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	11,  // 155: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	10,  // 156: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	10,  // 157: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	12,  // 158: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18,  // 159: braid.v1.Braid.History:input_type -> braid.v1.HistoryRequest
+	19,  // 160: braid.v1.Braid.Forecast:input_type -> braid.v1.ForecastRequest
+	33,  // 161: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	34,  // 162: braid.v1.Braid.TablesRead:input_type -> braid.v1.TablesReadRequest
+	13,  // 163: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	13,  // 164: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	41,  // 165: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	46,  // 166: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	47,  // 167: braid.v1.Braid.PlanRead:input_type -> braid.v1.PlanReadRequest
+	50,  // 168: braid.v1.Braid.SelectPart:input_type -> braid.v1.SelectPartRequest
+	56,  // 169: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	53,  // 170: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	115, // 171: braid.v1.Braid.Grants:input_type -> braid.v1.GrantsRequest
+	64,  // 172: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	68,  // 173: braid.v1.Braid.Restrict:input_type -> braid.v1.RestrictRequest
+	67,  // 174: braid.v1.Braid.CopyBy:input_type -> braid.v1.CopyByRequest
+	70,  // 175: braid.v1.Braid.Release:input_type -> braid.v1.ReleaseRequest
+	71,  // 176: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	72,  // 177: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	73,  // 178: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	74,  // 179: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	77,  // 180: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	60,  // 181: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	63,  // 182: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	88,  // 183: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	87,  // 184: braid.v1.Braid.Follow:input_type -> braid.v1.FollowRequest
+	83,  // 185: braid.v1.Braid.LoadedFiles:input_type -> braid.v1.LoadedFilesRequest
+	93,  // 186: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	94,  // 187: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	98,  // 188: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	103, // 189: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	105, // 190: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	108, // 191: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	100, // 192: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	101, // 193: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	97,  // 194: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	102, // 195: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	136, // 196: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	137, // 197: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	138, // 198: braid.v1.Braid.BackupSaved:input_type -> braid.v1.BackupSavedRequest
+	120, // 199: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	122, // 200: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	123, // 201: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	118, // 202: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	119, // 203: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	125, // 204: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	127, // 205: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	130, // 206: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	132, // 207: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	135, // 208: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	134, // 209: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	140, // 210: braid.v1.Braid.Environments:input_type -> braid.v1.EnvironmentsRequest
+	142, // 211: braid.v1.Braid.BeginEnvironment:input_type -> braid.v1.BeginEnvironmentRequest
+	98,  // 212: braid.v1.Braid.PutEnvironmentChunk:input_type -> braid.v1.PutSplitRequest
+	143, // 213: braid.v1.Braid.AddEnvironment:input_type -> braid.v1.AddEnvironmentRequest
+	145, // 214: braid.v1.Braid.RemoveEnvironment:input_type -> braid.v1.RemoveEnvironmentRequest
+	4,   // 215: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	4,   // 216: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	4,   // 217: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	15,  // 218: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	15,  // 219: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	15,  // 220: braid.v1.Braid.History:output_type -> braid.v1.JobStatus
+	20,  // 221: braid.v1.Braid.Forecast:output_type -> braid.v1.ForecastResponse
+	36,  // 222: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	35,  // 223: braid.v1.Braid.TablesRead:output_type -> braid.v1.TableNames
+	14,  // 224: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	14,  // 225: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	42,  // 226: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	52,  // 227: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	48,  // 228: braid.v1.Braid.PlanRead:output_type -> braid.v1.ReadPlan
+	51,  // 229: braid.v1.Braid.SelectPart:output_type -> braid.v1.SelectedPart
+	57,  // 230: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	54,  // 231: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	116, // 232: braid.v1.Braid.Grants:output_type -> braid.v1.GrantsResponse
+	3,   // 233: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	69,  // 234: braid.v1.Braid.Restrict:output_type -> braid.v1.RestrictResponse
+	3,   // 235: braid.v1.Braid.CopyBy:output_type -> braid.v1.Done
+	3,   // 236: braid.v1.Braid.Release:output_type -> braid.v1.Done
+	3,   // 237: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	3,   // 238: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	3,   // 239: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	75,  // 240: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	78,  // 241: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	62,  // 242: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	3,   // 243: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	97,  // 244: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	3,   // 245: braid.v1.Braid.Follow:output_type -> braid.v1.Done
+	85,  // 246: braid.v1.Braid.LoadedFiles:output_type -> braid.v1.LoadedFilesResponse
+	3,   // 247: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	95,  // 248: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	99,  // 249: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	104, // 250: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	106, // 251: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	110, // 252: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	43,  // 253: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	3,   // 254: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	3,   // 255: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	3,   // 256: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	136, // 257: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	52,  // 258: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	3,   // 259: braid.v1.Braid.BackupSaved:output_type -> braid.v1.Done
+	121, // 260: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	3,   // 261: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	3,   // 262: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	3,   // 263: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	3,   // 264: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	126, // 265: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	128, // 266: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	131, // 267: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	133, // 268: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	3,   // 269: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	3,   // 270: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	141, // 271: braid.v1.Braid.Environments:output_type -> braid.v1.EnvironmentsResponse
+	139, // 272: braid.v1.Braid.BeginEnvironment:output_type -> braid.v1.Environment
+	99,  // 273: braid.v1.Braid.PutEnvironmentChunk:output_type -> braid.v1.PutSplitResponse
+	144, // 274: braid.v1.Braid.AddEnvironment:output_type -> braid.v1.AddEnvironmentResponse
+	3,   // 275: braid.v1.Braid.RemoveEnvironment:output_type -> braid.v1.Done
+	215, // [215:276] is the sub-list for method output_type
+	154, // [154:215] is the sub-list for method input_type
+	154, // [154:154] is the sub-list for extension type_name
+	154, // [154:154] is the sub-list for extension extendee
+	0,   // [0:154] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -12326,15 +12982,15 @@ func file_braid_proto_init() {
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[104].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[108].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[111].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[115].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   141,
+			NumMessages:   148,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

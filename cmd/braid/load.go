@@ -208,7 +208,11 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	defer pool.Close()
 	var live display
 	live.show("looking for new files")
+	watch := spec.Progress
 	spec.Progress = func(p load.Progress) {
+		if watch != nil {
+			watch(p)
+		}
 		live.show(fmt.Sprintf("loading %s %s %s of %s, %s", spec.Table, bar(p.DoneBytes, p.InputBytes), size(p.DoneBytes), size(p.InputBytes), count(p.Rows, "row")))
 	}
 	done, err := load.Files(ctx, s.Client, pool, spec)
@@ -260,7 +264,7 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 	if done.Skipped > 0 {
 		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))
 	}
-	if done.Appended > 0 {
+	if done.Appended > 0 && spec.Originals == nil { // a follower has seen its rows come
 		fmt.Printf("by --append, took as new %s that the table may have had (`braid drop --table %s --load %s` takes this load out)\n", count(done.Appended, "file"), spec.Table, done.Load)
 	}
 	if done.ReplacedFiles+done.ReplacedRows > 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"braid/client"
 	following "braid/internal/run/follow"
 	"braid/internal/run/load"
 )
@@ -61,7 +62,7 @@ func (f *followFlags) run(ctx context.Context, s *session, spec load.Spec, worke
 	}
 	fmt.Fprintf(os.Stderr, "following for table %s; keep %s, which says what has been loaded\n", spec.Table, f.state)
 	return following.Run(ctx, following.Config{
-		Spec: spec, State: f.state, Every: f.every,
+		Spec: spec, State: f.state, Every: f.every, Site: client.Follower{Client: s.Client},
 		// A load that is interrupted holds jobs until the next start, so the first signal lets it end.
 		Load: func(ctx context.Context, batch load.Spec) error {
 			return s.load(context.WithoutCancel(ctx), batch, workers)

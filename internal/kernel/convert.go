@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"braid/internal/base/drift"
 	"braid/internal/base/fileformat"
@@ -69,6 +70,8 @@ type Converted struct {
 	Fixed     map[string]string // from Survey, for a Plain
 	// Respelled is all that Survey gives for a file that must be converted, since a job would not find its columns by name, or would skip rows by false bounds.
 	Respelled bool
+	// Rejected, in a conversion's first split, counts by path the lines of each source that were set aside.
+	Rejected map[string]int64
 }
 
 // Convert gathers small sources and cuts large ones, keeping the order of rows.
@@ -91,6 +94,8 @@ type converter struct {
 	respelled map[string][]piece.Column
 	// hasBlanks is textfile.Column's HasBlanks for each column.
 	hasBlanks []bool
+	// rejected has, by path, how many lines of each source were set aside.
+	rejected *sync.Map
 }
 
 func (c clerk) converter(v *Conversion) (converter, error) {
@@ -98,7 +103,7 @@ func (c clerk) converter(v *Conversion) (converter, error) {
 		return converter{}, err
 	}
 	fixed, err := c.partitionValues(v)
-	return converter{c, v, fixed, map[string][]piece.Column{}, make([]bool, len(v.Columns))}, err
+	return converter{c, v, fixed, map[string][]piece.Column{}, make([]bool, len(v.Columns)), new(sync.Map)}, err
 }
 
 func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
@@ -140,7 +145,13 @@ func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
 			return err
 		})
 	}
-	return v.measureAll(splits, kept, tap)
+	if splits, err = v.measureAll(splits, kept, tap); err == nil && len(splits) > 0 {
+		splits[0].Rejected = map[string]int64{}
+		for path, lines := range v.rejected.Range {
+			splits[0].Rejected[path.(string)] = lines.(int64)
+		}
+	}
+	return splits, err
 }
 
 // writeSplits gives the splits in the order of the rows, each with only its path and its hash, and the tap that saw those rows.

@@ -194,7 +194,7 @@ func (c clerk) inspect(lot *inspection) (*Findings, error) {
 			found.Add(&Findings{Schemas: []Schema{schema}})
 			continue
 		}
-		shape, err := textfile.Infer(path, lot.Text, lot.Extent)
+		shape, err := textfile.Infer(path, source.options(lot.Text), lot.Extent)
 		if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}

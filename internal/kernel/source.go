@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -22,6 +23,17 @@ type Source struct {
 	// A rejected line is recorded under Name, with LinesBefore added to its number, since Path may be a copy of a part of the file.
 	Name        string
 	LinesBefore int64
+	// RejectedBefore counts the earlier lines that were rejected, and DoublesQuotes says that one showed how quotes are escaped.
+	RejectedBefore int64
+	DoublesQuotes  bool
+}
+
+// options adds what the earlier lines of its file have shown.
+func (s Source) options(text textfile.Options) textfile.Options {
+	if s.DoublesQuotes {
+		text.Escape = cmp.Or(text.Escape, text.Quote, `"`)
+	}
+	return text
 }
 
 // formatOf names the file in its error.

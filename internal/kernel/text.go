@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync"
 
 	"braid/internal/base/piece"
 	"braid/internal/base/sqltext"
@@ -33,6 +34,8 @@ type textScan struct {
 
 	// values has a row with the columns for rejected lines, if the conversion has those. They are its last, and textfile never sees them.
 	values []textfile.Value
+	// rejected is the converter's.
+	rejected *sync.Map
 
 	unread []Source
 	inHand Source
@@ -41,7 +44,7 @@ type textScan struct {
 
 func (v converter) scanText(b batch, tap *statsTap) (*textScan, error) {
 	names := append(slices.Repeat([]string{"VARCHAR"}, len(v.Columns)), "BIGINT")
-	s := &textScan{tap: tap, options: v.Text, extent: v.Extent, typed: make([]int, len(v.Columns))}
+	s := &textScan{tap: tap, options: v.Text, extent: v.Extent, typed: make([]int, len(v.Columns)), rejected: v.rejected}
 	for i, c := range v.Columns {
 		_, inFolder := v.fixed[strings.ToLower(c.Name)]
 		if inFolder && c.Type == textfile.NoType {
@@ -148,15 +151,19 @@ func (s *textScan) row() (values []textfile.Value, line int64, err error) {
 			} else if err != io.EOF {
 				return values, line, err
 			}
+			if lines := s.open.Rejected() - s.inHand.RejectedBefore; lines > 0 {
+				s.rejected.Store(s.inHand.Path, lines)
+			}
 			s.close()
 		}
 		if len(s.unread) == 0 {
 			return nil, 0, io.EOF
 		}
-		if s.open, err = textfile.Open(s.unread[0].Path, s.options, s.columns, s.extent); err != nil {
+		s.inHand, s.unread = s.unread[0], s.unread[1:]
+		if s.open, err = textfile.Open(s.inHand.Path, s.inHand.options(s.options), s.columns, s.extent); err != nil {
 			return nil, 0, err
 		}
-		s.inHand, s.unread = s.unread[0], s.unread[1:]
+		s.open.Resume(s.inHand.LinesBefore, s.inHand.RejectedBefore)
 	}
 }
 

@@ -1,7 +1,7 @@
 # M5000: A follower counts a quiet log twice when it is rotated to a dated name and compressed.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,8 +23,10 @@ By reading, `mayBeCopy` and `copying` go by the same stem. So with such names a 
 
 ## The fix
 
-None yet. The finder proposed this. A stream that has left its folder in this very round is continued by any new file of that folder which begins with all its bytes, whatever its name and size.
+A small stream that has just gone is continued by a file that is named after it as log4j does it, or that is compressed (run/follow/names.go and pair.go). Copies under way are found by those names too. See [the design](../following-by-ranges.md).
+
+What it cost: nothing.
 
 ## The test
 
-`check/bugs/M5000_follower_doubles_a_quiet_log_that_log4j_rotates.py`.
+`check/bugs/M5000_follower_doubles_a_quiet_log_that_log4j_rotates.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow.

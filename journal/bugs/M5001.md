@@ -1,7 +1,7 @@
 # M5001: A follower loads only the last rows of a new day's file, if it begins like a file that was deleted.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. A file continues a stream only in that stream's own partition. Elsewhere, send the whole file to the site without `--append`, so that the site's own rules decide.
+A stream records its partition. Another file continues it only there, and only if it took the old one's place as a rotation does (`mayInherit` in run/follow/pair.go). A large file that only begins with a gone one's bytes in the same partition is owed, and neither skipped nor loaded. See [the design](../following-by-ranges.md).
+
+What it cost: some 150 bytes more for each file in the state.
 
 ## The test
 
-`check/bugs/M5001_follower_takes_a_new_days_file_for_a_deleted_one.py`.
+`check/bugs/M5001_follower_takes_a_new_days_file_for_a_deleted_one.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow (the step "next day").

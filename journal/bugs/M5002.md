@@ -1,7 +1,7 @@
 # M5002: A follower counts rows twice if it looks while a growing log is being copied over its earlier copy.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. A file that is shorter than a known stream, and begins with that stream's first bytes (`Head`), is not new. Leave it until it has reached the stream's size or differs from it.
+A file at a known path that is shorter than its stream and begins like it waits (`admitRewritten`). If that lasts for two minutes, its partition is owed. See [the design](../following-by-ranges.md).
+
+What it cost: the new lines of a slow copy come once it has passed the old size.
 
 ## The test
 
-`check/bugs/M5002_follower_doubles_a_file_that_is_copied_again.py`.
+`check/bugs/M5002_follower_doubles_a_file_that_is_copied_again.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow (the step "copy again").

@@ -1,7 +1,7 @@
 # M5003: A follower never reads a live CSV log while a rotated file beside it has only the header.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. Only a file from which rows have been taken can be another's original, and a file that has outgrown the other is no copy of it.
+A file may be a copy only of one that begins with all of it, and never of one that is named after it. Any file that waits for two minutes is owed, so no such wait is silent. See [the design](../following-by-ranges.md).
+
+What it cost: nothing.
 
 ## The test
 
-`check/bugs/M5003_follower_never_reads_a_live_csv_beside_an_empty_rotation.py`.
+`check/bugs/M5003_follower_never_reads_a_live_csv_beside_an_empty_rotation.py`, and `TestALiveLogIsReadBesideARotationWithOnlyItsHeader` in internal/run/follow.

@@ -1,7 +1,7 @@
 # M5012: One stray quote in a live CSV log stops its follower in silence, and jobs finish without the later rows.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 2 times in 2.
 
 ## The fix
 
-None yet. The finder proposed this. Find the ends of rows by the reader's own rule, so that a bad line reaches the reader in the next round.
+`textfile.WholeRows` finds the ends of rows with the reader that loads them, so a bad line reaches that reader in the next round. A quote that stays open over later lines is owed after two minutes. See [the design](../following-by-ranges.md).
+
+What it cost: new lines are parsed once more.
 
 ## The test
 
-`check/bugs/M5012_one_stray_quote_stops_a_follower_in_silence.py`.
+`check/bugs/M5012_one_stray_quote_stops_a_follower_in_silence.py`, and `TestPartsGiveTheRowsOfTheWhole` in internal/base/textfile.

@@ -1,7 +1,7 @@
 # M5406: After a restore, a followed log lacks lines, and the printed remedy makes others count twice.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ The follower's state (run/follow/state.go) has no tie to what the cluster still 
 
 ## The fix
 
-None yet. The finder proposed this. Record the file and the byte range with each part. The follower can then ask the site how far it has each file, and go on from there. That covers a restore, a lost log, a heal and a `--replace`.
+Each part's fingerprint has its stream and its range. In a new epoch of the site, the follower asks which parts that has, and sends the missing ones again (run/follow/site.go). At each start it rebuilds the parts whose rows are lost, which heals them. A file that another command has loaded stands for its own first bytes. See [the design](../following-by-ranges.md).
+
+What it cost: some 60 bytes for each part in the lists of sources (format 16). After a restore, the site reads all lists of the followed partitions once.
 
 ## The test
 
-`check/bugs/M5406_followed_log_is_short_or_doubled_after_a_restore.py`.
+`check/bugs/M5406_followed_log_is_short_or_doubled_after_a_restore.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow (the steps "restore", "lost rows" and "replace").

@@ -1,7 +1,7 @@
 # M5800: A follower reads no line of a live log after `copytruncate`, if the writer did not open it for appending.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,8 +23,10 @@ It repeated 5 times in 5.
 
 ## The fix
 
-None yet. The finder proposed this. Pass over a leading run of NUL bytes, and know UTF-16 by its mark or by `--encoding`. If a file has grown and the follower can take none of it, record that as a failed load, so that jobs wait.
+Leading zeros are no part of a file's text. Logs in UTF-16, with carriage returns, of W3C's format, and of objects without line breaks are followed row by row. An open JSON array is owed after two minutes. See [the design](../following-by-ranges.md).
+
+What it cost: nothing.
 
 ## The test
 
-`check/bugs/M5800_follower_ignores_a_log_that_copytruncate_left_a_hole_in.py`.
+`check/bugs/M5800_follower_ignores_a_log_that_copytruncate_left_a_hole_in.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow, and `TestPartsGiveTheRowsOfTheWhole` in internal/base/textfile.

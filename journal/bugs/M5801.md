@@ -1,7 +1,7 @@
 # M5801: A follower that catches up moves the watermark past lines that it has yet to load, so a waiting job finishes short.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 5 times in 5.
 
 ## The fix
 
-None yet. The finder proposed this. While a round has left changed files unread, the follower must hold the site's watermark and its jobs, as one open load would.
+Before it loads a full batch, the follower owes its folders, until a round has been through all files. Its standby holds the site's watermark between two rounds (tabledb/follower.go). See [the design](../following-by-ranges.md).
+
+What it cost: jobs wait while a follower has a backlog. The watermark is up to one round later.
 
 ## The test
 
-`check/bugs/M5801_follower_releases_jobs_while_it_catches_up.py`.
+`check/bugs/M5801_follower_releases_jobs_while_it_catches_up.py`, and `TestJobsWaitFromTheFirstBatchOfABacklogToItsLast` in internal/run/follow.

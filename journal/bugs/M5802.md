@@ -1,7 +1,7 @@
 # M5802: With quarantine, a bad JSON line that begins with a whole object is rejected and also gives a row.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Under quarantine, look at the rest of a line before its object becomes a row. A line is then rows or is rejected, and never both.
+Under quarantine, the reader looks at what follows an object on its line before that becomes a row (`spoilsLine`). A line that has already given a row cannot be rejected, so a later fault on it refuses the file.
+
+What it cost: a load of such a file from before this fix gives fewer rows now, so it cannot be healed, and needs `--replace`.
 
 ## The test
 
-`check/bugs/M5802_rejected_json_line_also_gives_a_row.py`.
+`check/bugs/M5802_rejected_json_line_also_gives_a_row.py`, and `TestEachLineIsARowOrIsRejected` in internal/base/textfile.

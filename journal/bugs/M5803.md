@@ -1,7 +1,7 @@
 # M5803: A follower exits for good if the log's writer is killed in mid-line and starts again, and jobs finish without the later lines.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -23,8 +23,10 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. If the closing line gave no row, go on from there, and let the reader judge the rest. Any error that ends a follower should first be recorded as a failed load.
+A broken last line of a finished file is sent, but stays beyond the stream. If the file grows, the reader gets that whole line again, as in a plain load. A CSV row that was loaded and then grows is owed. No file ends the follower. See [the design](../following-by-ranges.md).
+
+What it cost: the half line and the line that was joined to it are both listed as rejected.
 
 ## The test
 
-`check/bugs/M5803_follower_ends_for_good_when_a_killed_writer_restarts.py`.
+`check/bugs/M5803_follower_ends_for_good_when_a_killed_writer_restarts.py`, and `TestABrokenLastLineIsJudgedAgainWhenItGoesOn` in internal/run/follow.

@@ -1,7 +1,7 @@
 # M5804: A follower applies `--max-rejects` to each round's new lines, and not to the file.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Keep each stream's counts of lines and of rejected lines in the state, and begin each copy's quota from those.
+The stream counts its lines and its rejected lines, and each copy's reader begins from those. It also remembers that quotes are doubled. See [the design](../following-by-ranges.md).
+
+What it cost: a follower's copies are converted by the follower, even in a shared folder. A crash just after a commit may leave that batch's bad lines uncounted.
 
 ## The test
 
-`check/bugs/M5804_follower_applies_the_limit_on_bad_lines_to_each_round.py`.
+`check/bugs/M5804_follower_applies_the_limit_on_bad_lines_to_each_round.py`, and `TestTheLimitGoesOnFromAFilesEarlierLines` in internal/base/textfile.

@@ -1,7 +1,7 @@
 # M5805: A follower exits at the first `copytruncate` of a CSV log that has a header.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Keep the header with the stream. If the same file starts again with a line that is not a header of those columns, put the old one before it.
+The state keeps each stream's header. A file that begins with a row borrows the one that it had before, or that of another file of the same log (`findHeader`). See [the design](../following-by-ranges.md).
+
+What it cost: nothing.
 
 ## The test
 
-`check/bugs/M5805_follower_ends_at_the_first_copytruncate_of_a_csv_log.py`.
+`check/bugs/M5805_follower_ends_at_the_first_copytruncate_of_a_csv_log.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow (the step "copytruncate").

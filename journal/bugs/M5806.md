@@ -1,7 +1,7 @@
 # M5806: A follower cuts a sound JSON log inside an object that spans lines.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. Find the ends of rows with the reader's `ObjectScanner`. That would also let it follow objects that have no line breaks between them.
+As for M5012: the JSON reader says where its last whole object ends. See [the design](../following-by-ranges.md).
+
+What it cost: new lines are parsed once more.
 
 ## The test
 
-`check/bugs/M5806_follower_cuts_an_indented_json_object_in_two.py`.
+`check/bugs/M5806_follower_cuts_an_indented_json_object_in_two.py`, and `TestPartsGiveTheRowsOfTheWhole` in internal/base/textfile.

@@ -1,7 +1,7 @@
 # M5812: A follower loses the lines since its last look whenever a log is rotated out of the followed folder.
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -22,8 +22,10 @@ The follower opens a file only during a round (`file.with` in internal/run/follo
 
 ## The fix
 
-None yet. The finder proposed this. Keep each unfinished file open between rounds, and read it to its end once its path has gone, as log shippers do. If a stream vanishes and its end cannot be known, hold jobs as a failed load does, or at least say in the manual that rotated files must stay among the followed ones.
+The follower keeps text files open between rounds, and reads each to its end wherever it has gone (run/follow/opened.go). After a restart it looks beside a live file's last real path. If a file that was being written has gone and cannot be found, its partition is owed. See [the design](../following-by-ranges.md).
+
+What it cost: up to 16,384 open descriptors, so a followed volume cannot be unmounted. A deleted log keeps its disk space until the next round.
 
 ## The test
 
-`check/bugs/M5812_follower_loses_the_last_lines_of_a_log_that_is_rotated_out_of_its_folder.py`.
+`check/bugs/M5812_follower_loses_the_last_lines_of_a_log_that_is_rotated_out_of_its_folder.py`, and `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` in internal/run/follow (the steps "olddir", "delete" and "rotated away unseen").

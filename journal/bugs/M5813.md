@@ -1,7 +1,7 @@
 # M5813: A file of no known format ends a follower, and jobs finish without the folder's later lines.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,10 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Record every error that ends a follower as a failed load, as for M5803. Better, hold only that file's partition, and go on.
+A search goes on after a trouble. What two rounds in a row cannot load is owed in its partition until it has gone, and the other files are loaded. See [the design](../following-by-ranges.md).
+
+What it cost: nothing.
 
 ## The test
 
-`check/bugs/M5813_stray_file_ends_a_follower_and_no_job_waits.py`.
+`check/bugs/M5813_stray_file_ends_a_follower_and_no_job_waits.py`, and `TestAFollowerOwesWhatItCannotLoadAndGoesOn` in internal/serve/service.

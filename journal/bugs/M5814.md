@@ -1,7 +1,7 @@
 # M5814: With quarantine, two stray quotes set aside 600 good rows as one line, which passes any limit.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ The reader in internal/base/textfile/csv.go joins the lines into one row, finds 
 
 ## The fix
 
-None yet. The finder proposed this. If a bad row spans lines, reject only its first and read the others again, as for a quote that never closes. In any case, count the lines of the file towards the limit and in the warning.
+If the inner lines of a bad CSV row would each be a row, only its first line is rejected, and the others are read again. Otherwise each such inner line counts towards the limit.
+
+What it cost: as for M5802.
 
 ## The test
 
-`check/bugs/M5814_two_stray_quotes_reject_600_good_rows_as_one_line.py`.
+`check/bugs/M5814_two_stray_quotes_reject_600_good_rows_as_one_line.py`, and `TestEachLineIsARowOrIsRejected` in internal/base/textfile.

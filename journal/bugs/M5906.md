@@ -1,7 +1,7 @@
 # M5906: Under `--duplicates skip`, a follower counts a resent batch twice if it looks while the copy is being written.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,10 @@ If it was the original that the follower saw in two pieces, a small copy was dou
 
 ## The fix
 
-None yet. The finder proposed this. With that flag, hold back a new file while it is a prefix of another in its partition, and compare whole files.
+Under `--duplicates skip` the follower compares a new text file with its partition's streams. It passes over an equal one, and lets one wait that may yet become equal. The site judges only whole, finished files. See [the design](../following-by-ranges.md).
+
+What it cost: a small file that begins like another waits for a minute.
 
 ## The test
 
-`check/bugs/M5906_follower_loads_a_duplicate_that_it_saw_in_two_pieces.py`.
+`check/bugs/M5906_follower_loads_a_duplicate_that_it_saw_in_two_pieces.py`, and `TestADuplicateIsSkippedThoughItIsSeenInPieces` in internal/run/follow.

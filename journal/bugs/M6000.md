@@ -1,7 +1,7 @@
 # M6000: A follower adds a day once more after it has been corrected with `--replace`.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ The manual does say that a rewritten file counts as new rows. It gives no way to
 
 ## The fix
 
-None yet. The finder proposed this. A follower must not add bytes that another command has put in that partition, or that were written before its replacement. Or else refuse such commands while a follower owns the folder.
+Before each copy and each load, the follower asks which files other commands have loaded from that path or with that first row, and skips the bytes that those have. The site refuses a part if such a file has come since the question, at its beginning and at its commit (tabledb/followed.go). See [the design](../following-by-ranges.md).
+
+What it cost: three more reads of the site's log for each round that loads.
 
 ## The test
 
-`check/bugs/M6000_follower_doubles_a_day_that_was_corrected_with_replace.py`.
+`check/bugs/M6000_follower_doubles_a_day_that_was_corrected_with_replace.py`, and `TestAFollowerAddsNothingThatAnotherCommandLoadsAtAnyStepOfItsOwnLoad` in internal/serve/service.

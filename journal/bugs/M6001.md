@@ -1,7 +1,7 @@
 # M6001: A follower adds a file again that someone loaded by hand while it was down.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,10 @@ The cause and fix: as for M6000. A whole file with the bytes of a loaded one, fr
 
 ## The fix
 
-None yet.
+As for M6000. See [the design](../following-by-ranges.md).
+
+What it cost: as for M6000.
 
 ## The test
 
-`check/bugs/M6001_follower_adds_a_file_again_that_was_loaded_by_hand.py`.
+`check/bugs/M6001_follower_adds_a_file_again_that_was_loaded_by_hand.py`, and `TestAFollowerAddsNothingThatAnotherCommandLoadsAtAnyStepOfItsOwnLoad` in internal/serve/service.

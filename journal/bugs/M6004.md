@@ -1,7 +1,7 @@
 # M6004: One late line for an expired day stops a follower for good.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,7 +21,9 @@ On a cluster of one node the line was loaded instead, and so was an expired file
 
 ## The fix
 
-None yet. The finder proposed this. A follower counts a batch whose files have all expired as done, and says so.
+The site answers a follower's offer of only expired files with nothing to load (`allPassedOver`). No refusal ends a follower any more. See [the design](../following-by-ranges.md).
+
+What it cost: nothing.
 
 ## The test
 

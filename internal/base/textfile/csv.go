@@ -15,6 +15,8 @@ import (
 // usualDelimiters are those that a header line may show.
 const usualDelimiters = ",\t;|"
 
+const neverClosed = "a quote opens here and is never closed; close it, or add --quote none if quotes are plain text"
+
 // A csvFile is read as RFC 4180 has it. Its first line fixes the delimiter and the number of fields.
 type csvFile struct {
 	*lines
@@ -194,6 +196,8 @@ func (f *csvFile) parse(line []byte) error {
 		}
 	}
 	switch err := f.checkCount(); {
+	case err != nil && f.enclosesRows():
+		return spoils(oneLine, err)
 	case err != nil:
 		return spoils(oneRow, err)
 	case f.trimmedText:
@@ -202,6 +206,23 @@ func (f *csvFile) parse(line []byte) error {
 		return nil
 	}
 	return f.doubtRow()
+}
+
+// enclosesRows reports whether the inner lines of a bad row would each be a row. Then two stray quotes have joined them.
+func (f *csvFile) enclosesRows() bool {
+	rows, lines := f.rowsWithin(withoutEnd(f.kept))
+	return rows > 0 && rows == lines
+}
+
+// rowsWithin counts the lines of a row between its first and its last, and those of them that have a row's delimiters.
+func (f *csvFile) rowsWithin(text []byte) (rows, inner int) {
+	lines := bytes.Split(text, []byte{f.end})
+	for i := 1; i < len(lines)-1; i++ {
+		if inner++; len(f.names) > 1 && bytes.Count(lines[i], f.delimiter) == len(f.names)-1 {
+			rows++
+		}
+	}
+	return rows, inner
 }
 
 // ownName finds a field that is its column's name, in a row of nothing but text. That is a header of which --columns renames the rest.
@@ -319,7 +340,7 @@ func (f *csvFile) unquote(line []byte) (rest []byte, err error) {
 		case i < 0:
 			f.text = append(f.text, line...)
 			if line, err = f.next(); err == io.EOF || len(f.text) > maxRowBytes {
-				return nil, spoils(oneLine, f.errorAt(opened, "a quote opens here and is never closed; close it, or add --quote none if quotes are plain text"))
+				return nil, spoils(oneLine, f.errorAt(opened, neverClosed))
 			} else if err != nil {
 				return nil, err
 			}

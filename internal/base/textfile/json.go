@@ -19,6 +19,7 @@ type jsonFile struct {
 	rest     []byte // what is unread of the last line
 	gathered []byte // the last row that was not a line by itself
 	began    int64  // the first line of the last row
+	ended    int64  // the last line of the last object that was well formed
 	// usual, if set, is offered each row first, and reports whether it has read it.
 	usual func(line []byte) bool
 	// vets says that a row is decoded only if it is well formed, since half of one would leave its keys and types behind.
@@ -35,24 +36,45 @@ func (f *jsonFile) read(object func() error) error {
 	}
 	// Most lines are one whole object, and need no search for its end. If this one is not, its last brace at least cuts no number short.
 	if beginsLine && bytes.HasSuffix(withoutEnd(f.rest), []byte("}")) && (!f.vets || jsontext.Value(f.rest).IsValid()) {
-		if rest, err := f.decode(f.rest, object); err == nil || !errors.Is(err, io.ErrUnexpectedEOF) && !f.isOn && !mayHaveNotFinite(f.rest) {
-			f.rest = rest
+		rest, err := f.decode(f.rest, object)
+		if err == nil && !f.spoilsLine(rest) || err != nil && !errors.Is(err, io.ErrUnexpectedEOF) && !f.isOn && !mayHaveNotFinite(f.rest) {
+			f.rest, f.ended = rest, f.number
 			return f.explain(err)
 		}
 	}
 	text, err := f.gather()
+	if err == nil {
+		text = f.decodable(text)
+		err = f.vet(text)
+	}
 	if err != nil {
 		return f.reject(err)
 	}
-	text = f.decodable(text)
-	if f.isOn && !jsontext.Value(text).IsValid() {
-		f.decoder.Reset(bytes.NewBuffer(text))
-		return f.reject(spoils(oneLine, f.explain(cmp.Or(f.decoder.SkipValue(), io.ErrUnexpectedEOF))))
-	}
+	f.ended = f.number
 	if _, err = f.decode(text, object); err == nil || f.vets {
 		return f.explain(err)
 	}
 	return f.reject(spoils(oneValue, f.explain(err)))
+}
+
+// vet says, if bad lines are set aside, why the line of an object that has just been gathered must be.
+func (f *jsonFile) vet(object []byte) error {
+	if f.isOn && !jsontext.Value(object).IsValid() {
+		f.decoder.Reset(bytes.NewBuffer(object))
+		return spoils(oneLine, f.explain(cmp.Or(f.decoder.SkipValue(), io.ErrUnexpectedEOF)))
+	} else if f.spoilsLine(f.rest) {
+		return f.outOfPlace()
+	}
+	return nil
+}
+
+// spoilsLine reports whether what follows an object will have its line rejected. The object must then not become a row.
+func (f *jsonFile) spoilsLine(rest []byte) bool {
+	if !f.isOn || f.place != afterObject {
+		return false
+	}
+	rest = bytes.TrimLeft(rest, " \t\r\n")
+	return len(rest) > 0 && rest[0] != '{'
 }
 
 // decodable gives an object, or the start of one, as the decoder can read it.
@@ -63,7 +85,8 @@ func (f *jsonFile) decodable(text []byte) []byte {
 	return text
 }
 
-// reject sets a malformed row aside only if it should have been a line by itself. The pieces of an array or of an indented object could pass for rows.
+// reject sets a malformed row aside only if it should have been a line by itself. The pieces of an array or of an indented object could pass for rows,
+// and a line that has given a row cannot be rejected too.
 func (f *jsonFile) reject(err error) error {
 	bad, ok := err.(*Error)
 	if !ok || !f.isOn {
@@ -72,7 +95,7 @@ func (f *jsonFile) reject(err error) error {
 		return f.setAside(err, f.began, f.gathered)
 	}
 	first, rest, _ := bytes.Cut(f.kept, []byte("\n"))
-	if isIndented := string(bytes.TrimSpace(first)) == "{" && len(rest) > 0 && rest[0] != '{'; isIndented || f.place > afterObject {
+	if isIndented := string(bytes.TrimSpace(first)) == "{" && len(rest) > 0 && rest[0] != '{'; isIndented || f.place > afterObject || f.ended == f.began {
 		return err
 	}
 	f.rest = nil

@@ -50,11 +50,16 @@ func (f *jsonFile) seekRow() (beginsLine bool, err error) {
 		}
 		next := jsonGrammar[f.place][mark]
 		if next == 0 || f.place == atStart && mark == '[' && f.isOn && !opensRows(f.rest[1:]) {
-			return false, spoils(oneLine, f.errorAt(f.number, "%.20q is out of place; the rows must be JSON objects, one after another or in an array", bytes.TrimSpace(f.rest)))
+			return false, f.outOfPlace()
 		} else if f.place = next; mark == '{' {
 			return beginsLine, nil
 		}
 	}
+}
+
+func (f *jsonFile) outOfPlace() error {
+	const rule = "the rows must be JSON objects, one after another or in an array"
+	return spoils(oneLine, f.errorAt(f.number, "%.20q is out of place; %s", bytes.TrimSpace(f.rest), rule))
 }
 
 // opensRows is given what follows a bracket on its line. It is false for a line such as "[INFO] started".

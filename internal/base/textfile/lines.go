@@ -58,6 +58,8 @@ type lines struct {
 	isProven bool
 	trusted  bool   // by Options.Trusts
 	wide     []byte // the line, decoded by single
+	// isRaw has lines given as the file has them, to whoever only looks for the ends of rows.
+	isRaw bool
 }
 
 func openLines(path string, options Options) (*lines, error) {
@@ -163,8 +165,8 @@ func (l *lines) fetch() (line []byte, begins bool, err error) {
 // next gives a line with its line end, if it has one, or io.EOF. The bytes are good until the next call.
 func (l *lines) next() ([]byte, error) {
 	line, begins, err := l.fetch()
-	if err != nil {
-		return nil, err
+	if err != nil || l.isRaw {
+		return line, err
 	}
 	if l.single != nil && slices.ContainsFunc(line, func(c byte) bool { return c >= utf8.RuneSelf }) {
 		if !l.isProven && utf8.Valid(line) {

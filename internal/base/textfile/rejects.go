@@ -5,6 +5,7 @@ package textfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -123,23 +124,34 @@ func (l *lines) legible(raw []byte) []byte {
 
 func isRejected(err error) bool { return errors.As(err, new(*Rejected)) }
 
-// A quota counts a file's rejected lines.
+// A quota counts a file's rows, and those that are rejected.
 type quota struct {
 	lines, rejected int64
 	first           *Rejected
 }
 
 // count notes the outcome of reading a row. At the file's end it refuses a file that has too many bad lines.
-func (q *quota) count(l *lines, o Options, err error) error {
+func (r *Rows) count(err error) error {
+	q, o := &r.quota, r.options
 	if bad, ok := err.(*Rejected); ok {
-		if q.rejected++; q.first == nil {
-			q.first = bad
+		lines := int64(1)
+		if r.csv != nil { // stray quotes may have joined many rows
+			rows, _ := r.csv.rowsWithin([]byte(bad.Text))
+			lines += int64(rows)
 		}
-	}
-	if err != io.EOF {
+		q.lines, q.rejected, q.first = q.lines+lines, q.rejected+lines, cmp.Or(q.first, bad)
+	} else if err != io.EOF {
 		q.lines++
-	} else if most, _ := o.mostRejected(q.lines); q.rejected > most { // it has been checked
-		return l.errorAt(q.first.Line, "%s (%d of the file's %d rows are bad, and --max-rejects %s allows %d)", q.first.Cause, q.rejected, q.lines, o.MaxRejects, most)
+	} else if most, _ := o.mostRejected(q.lines); q.first != nil && q.rejected > most { // it has been checked
+		return r.lines.errorAt(q.first.Line, "%s (%d of the file's %d rows are bad, and --max-rejects %s allows %d)",
+			q.first.Cause, q.rejected, q.lines, o.MaxRejects, most)
 	}
 	return err
 }
+
+// Resume says that the file is a copy of the rest of another, of whose earlier lines so many were rejected.
+// The limit then goes for all of that other file.
+func (r *Rows) Resume(lines, rejected int64) { r.quota.lines, r.quota.rejected = lines, rejected }
+
+// Rejected counts the lines that have been set aside, with those given to Resume.
+func (r *Rows) Rejected() int64 { return r.quota.rejected }

@@ -105,7 +105,7 @@ func (r *Rows) Close() { r.lines.close() }
 // until the next call. In the place of a bad row it may give a Rejected, and after the last row it gives io.EOF.
 func (r *Rows) Next() (values []Value, line int64, err error) {
 	if values, line, err = r.read(); r.lines.isOn {
-		err = r.quota.count(r.lines, r.options, err)
+		err = r.count(err)
 	}
 	if r.sample != nil {
 		if r.sample.rows++; err == io.EOF && r.sample.missed != "" {

@@ -87,14 +87,18 @@ func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v d
 		return v, err
 	}
 	var passedOver []string
-	offered := len(offer.Sources)
+	offered, follows := len(offer.Sources), slices.ContainsFunc(offer.Sources, Source.isPart)
 	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, today); len(offer.Sources) == 0 && len(passedOver) > 0 {
-		v.Loading, err = allPassedOver(now, offer, partitions, Loading{Table: e.table, Site: site, Notes: passedOver, Expired: offered})
+		repeat := Loading{Table: e.table, Site: site, Notes: passedOver, Expired: offered}
+		v.Loading, err = allPassedOver(now, offer, partitions, follows, repeat)
 		return v, err
 	} else if len(passedOver) > 0 && len(offer.Replace) > 0 {
 		offer.Replace = stillToReplace(now, site, offer, today)
 	}
 	if v.compared, err = offer.compareIn(ctx, l, now, site); err != nil {
+		return decision{}, err
+	}
+	if err := v.compared.refuseOutdatedParts(e.EpochAt(v.at.position)); err != nil {
 		return decision{}, err
 	}
 	begun, heals, err := v.compared.choose(ctx, l, h)
@@ -163,9 +167,10 @@ func (v *decision) plan(h History, loader piece.Node, heals []LoadPartition) err
 	return now.foresee(&v.Loading, load, c)
 }
 
-// allPassedOver answers an offer whose files would all expire at once: with nothing to load if it is a repeat, and else with a refusal.
-func allPassedOver(t Table, offer Offer, partitions []Partition, repeat Loading) (Loading, error) {
-	if len(offer.Replace) == 0 && offer.OnlyHeal == nil && endsWith(t, repeat.Site, partitions) {
+// allPassedOver answers an offer whose files would all expire at once: with nothing to load if it is a repeat or a follower's,
+// and else with a refusal.
+func allPassedOver(t Table, offer Offer, partitions []Partition, follows bool, repeat Loading) (Loading, error) {
+	if len(offer.Replace) == 0 && offer.OnlyHeal == nil && (follows || endsWith(t, repeat.Site, partitions)) {
 		return repeat, nil
 	}
 	return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", core.ErrInvalid, repeat.Notes[0])

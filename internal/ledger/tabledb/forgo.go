@@ -28,7 +28,8 @@ func (w Waiver) covers(loader, partition string) bool {
 func (in *Intake) OpenLoadsIn(ctx context.Context, table string, w Waiver) (ids []piece.Owner, err error) {
 	tail, err := in.Read(ctx, TableID(table))
 	for _, open := range tail.Open {
-		if !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return w.covers(open.LoaderName, p.Name) }) {
+		covers := func(p Partition) bool { return w.covers(open.LoaderName, p.Name) }
+		if !open.Healed && slices.ContainsFunc(open.Partitions, covers) || IsStandby(open) && covers(Partition{}) {
 			ids = append(ids, open.ID)
 		}
 	}

@@ -49,7 +49,7 @@ func sieveOf(offer Offer) *sieve {
 	s := &sieve{most: mostCandidates + len(offer.shared) + len(offer.Sources), offered: offer.partitions()}
 	hashes := slices.Clone(offer.shared)
 	for _, source := range offer.Sources {
-		s.marks, hashes = source.appendMarks(s.marks, true), append(hashes, source.Fingerprint.Narrower...)
+		s.marks, hashes = source.appendMarks(s.marks, true), append(hashes, source.sought()...)
 	}
 	for _, hash := range hashes {
 		s.marks = append(s.marks, uint32(hash))

@@ -140,6 +140,7 @@ func (c *comparison) judgeEqual(s *Source, f *loadedFile) (isNew bool, doubt str
 // beginnings lists, for some sources, the loaded files with whose bytes they may begin. Only the loader can tell.
 // A few rows may begin another file by chance, so those count only if their file may have been rotated.
 func (c *comparison) beginnings(sources []Source) (found []Lookalike) {
+	found = c.loadedBesideFollower(sources)
 	for _, s := range sources {
 		is := s.Fingerprint
 		for _, f := range slices.Compact(slices.Clone(c.byClue[clue{s.Partition, is.FirstRow}])) {

@@ -141,7 +141,7 @@ func (s *search) lookFor(partition string, sources []Source, offer Offer) {
 	ask(mostCandidates, offer.shared...)
 	ask(1, s.folders...) // see mayHaveBecome
 	for _, source := range sources {
-		ask(mostCandidates, slices.Concat(source.signs(), source.Fingerprint.Narrower)...)
+		ask(mostCandidates, slices.Concat(source.signs(), source.sought())...)
 	}
 }
 

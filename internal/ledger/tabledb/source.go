@@ -67,6 +67,8 @@ type Fingerprint struct {
 	Recurs bool `cbor:"442,keyasint,omitempty"`
 	// LastLine is set for a CSV file that has rows.
 	LastLine LastLines `cbor:"441,keyasint,omitempty"`
+	// Part is set if it is a follower's copy of some of a file. Loads from before disk format 16 lack it.
+	Part *Part `cbor:"443,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.

@@ -102,7 +102,8 @@ func askForActivity(ctx context.Context, m *mesh.Mesh, site piece.Site, table st
 
 func (c cutter) activity(ctx context.Context, table *string) (*activity, error) {
 	tail, err := c.book.Log.Read(ctx, tabledb.TableID(*table))
-	at := activity{Newest: tail.Gate.Trimmed, Open: len(tail.Open) > 0, Steady: isSteady(tail.Loads, c.book.Latest())}
+	isOpen := slices.ContainsFunc(tail.Open, func(l tabledb.Load) bool { return !tabledb.IsStandby(l) })
+	at := activity{Newest: tail.Gate.Trimmed, Open: isOpen, Steady: isSteady(tail.Loads, c.book.Latest())}
 	if len(tail.Loads) > 0 {
 		at.Newest = max(at.Newest, tail.Loads[len(tail.Loads)-1].Positions.Last)
 	}

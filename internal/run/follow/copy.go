@@ -3,204 +3,142 @@ package follow
 // This file copies a file's new rows. A copy of later lines of a CSV file gets that file's header.
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding"
 	"errors"
-	"fmt"
 	"hash"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
-	"unicode"
-	"unicode/utf8"
 
 	"braid/internal/base/durable"
-	"braid/internal/base/fileformat"
+	"braid/internal/base/piece"
 	"braid/internal/base/textfile"
 )
 
-// resumed gives a hash in the state that a stream's Sum has, or a new one.
-func resumed(state []byte) hash.Hash {
+// sum gives a hash of the stream's bytes, to which more can be written.
+func (s stream) sum() hash.Hash {
 	sum := sha256.New()
-	if state != nil {
-		_ = sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(state) // the state's checksum vouches for it
+	if s.Sum != nil {
+		_ = sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(s.Sum) // the state's checksum vouches for it
 	}
 	return sum
 }
 
-// A cut says where a file's rows end.
-type cut struct {
-	// header is where the first row begins, and end is the end of the last whole one. Both are offsets in the file.
-	header, end int64
-	// hasRest says that something follows.
-	hasRest bool
-}
+// content is what a fingerprint would have of a file with just the stream's bytes.
+func (s stream) content() piece.ID { return piece.ID(s.sum().Sum(nil)) }
 
-// cutOf goes through a text file's lines from an offset at which a row begins. It reads to the end, or only the header.
-func (f *file) cutOf(offset int64, text textfile.Options, onlyHeader bool) (c cut, _ error) {
-	quote, isCSV := []byte(cmp.Or(text.Quote, `"`)), f.Format == fileformat.CSV
-	c.end = offset
-	inQuotes, inHeader, quotedLines := false, isCSV && offset == 0, 0
-	err := f.read(offset, func(from io.Reader) error {
-		for lines := bufio.NewReader(from); inHeader || !onlyHeader; {
-			line, err := lines.ReadBytes('\n')
-			if offset += int64(len(line)); err == io.EOF {
-				c.hasRest = offset > c.end
-				return nil
-			} else if err != nil {
-				return err
-			}
-			line = bytes.TrimPrefix(line, []byte("\uFEFF"))
-			if quotedLines++; inQuotes && text.Quarantines() && (quotedLines > mostQuotedLines || opensQuote(line, quote, text.Escape)) {
-				inQuotes = false // the line that opened it was cut, and would keep all later rows from being loaded
-			}
-			isRow := inQuotes || !text.IsComment(line) && !(inHeader && text.IsPreamble(bytes.TrimRight(line, "\r\n")))
-			if isRow && text.Headerless() {
-				inHeader = false
-			}
-			if isRow && isCSV && text.Quote != "none" {
-				inQuotes = inQuotes != hasOddQuotes(line, quote, []byte(text.Escape))
-			}
-			if inQuotes {
-				continue
-			}
-			if c.end, quotedLines = offset, 0; inHeader {
-				c.header, inHeader = offset, !isRow
-			}
-		}
-		return nil
-	})
-	return c, err
-}
-
-// mostQuotedLines is more than any value in a log has.
-const mostQuotedLines = 1000
-
-// opensQuote reports whether a line's first quote is one that could close no field, since a letter or a digit follows it.
-func opensQuote(line, quote []byte, escape string) bool {
-	_, rest, _ := bytes.Cut(bytes.ReplaceAll(line, []byte(cmp.Or(escape, string(quote))+string(quote)), nil), quote)
-	next, _ := utf8.DecodeRune(rest)
-	return unicode.IsLetter(next) || unicode.IsDigit(next)
-}
-
-func hasOddQuotes(line, quote, escape []byte) bool {
-	if len(escape) > 0 && !bytes.Equal(escape, quote) {
-		line = bytes.ReplaceAll(bytes.ReplaceAll(line, bytes.Repeat(escape, 2), nil), append(escape, quote...), nil)
-	}
-	return bytes.Count(line, quote)%2 == 1
-}
-
-// hasLines reports whether any of the file's lines can be loaded without the others. That is not so in UTF-16, in a JSON array,
-// or in a W3C log, whose columns may change on the way.
-func (f *file) hasLines(text textfile.Options) (bool, error) {
-	if !f.Format.IsText() || text.Format == "w3c" {
-		return false, nil
-	}
-	head, err := f.bytesAt(0, window)
-	isArray := f.Format == fileformat.JSON && bytes.HasPrefix(bytes.TrimLeft(head, " \t\r\n\uFEFF"), []byte("["))
-	return !isArray && bytes.IndexByte(head, 0) < 0, err
-}
-
-// copyRest syncs what the file has beyond a stream at a path, unless that is no row, and gives the stream with those bytes.
-func (f *file) copyRest(s stream, text textfile.Options, path string) (next stream, copied bool, err error) {
-	hasLines, err := f.hasLines(text)
+func contentOf(path string) (piece.ID, error) {
+	from, err := os.Open(path)
 	if err != nil {
-		return s, false, err
+		return piece.ID{}, err
 	}
-	c := cut{end: s.Size, hasRest: true}
-	if hasLines {
-		c, err = f.cutOf(s.Size, text, false)
-	} else if rest, failed := f.bytesAt(s.Size, 1); len(rest) == 0 {
-		c.hasRest, err = false, failed
-	}
-	takesRest := c.hasRest && f.finished
-	next = s
-	if next.Stamp = 0; !c.hasRest || takesRest {
-		next.Stamp = f.stamp()
-	}
-	if err != nil || !takesRest && c.end == max(s.Size, c.header) {
-		return next, false, err
-	}
-	if s.Closed {
-		next, err = f.reopened(s, hasLines)
-		return next, false, err
-	}
-	limit := c.end - s.Size
-	if takesRest {
-		limit = -1
-	}
-	next, err = f.copyTo(path, next, limit, text)
-	next.Closed = takesRest
-	return next, true, err
+	defer from.Close()
+	sum := sha256.New()
+	_, err = io.Copy(sum, from)
+	return piece.ID(sum.Sum(nil)), err
 }
 
-// reopened adds to a closed stream the end of its last line, if that is what follows. Anything else shows that its last row was not whole.
-func (f *file) reopened(s stream, hasLines bool) (stream, error) {
-	first, err := f.bytesAt(s.Size, 2)
-	if err != nil {
-		return s, err
-	}
-	for _, end := range []string{"\n", "\r\n"} {
-		if hasLines && bytes.HasPrefix(first, []byte(end)) {
-			sum := resumed(s.Sum)
-			sum.Write([]byte(end))
-			s.Size, s.Lines, s.Closed, s.Stamp = s.Size+int64(len(end)), s.Lines+min(s.Lines, 1), false, 0
-			return f.described(s, sum)
-		}
-	}
-	return s, fmt.Errorf("%s has grown since it was loaded as finished, so its last row may have been cut short; "+
-		"move it away, and load its partition again with --replace", f.Path)
-}
+// A tally counts the bytes and the line breaks that are written to it.
+type tally struct{ bytes, lines int64 }
 
-// copyTo copies so many bytes after a stream, or all if the limit is negative.
-func (f *file) copyTo(path string, s stream, limit int64, text textfile.Options) (stream, error) {
-	var header []byte
-	if s.Size > 0 {
-		c, err := f.cutOf(0, text, true)
-		if header, _ = f.bytesAt(0, c.header); err != nil || int64(len(header)) != c.header {
-			return s, cmp.Or(err, errMoved)
-		}
-	}
-	lines := lineCounter(s.Lines)
-	if lines == 0 && s.Size > 0 {
-		if err := f.read(0, func(from io.Reader) error { _, err := io.Copy(&lines, io.LimitReader(from, s.Size)); return err }); err != nil {
-			return s, err
-		}
-	}
-	f.linesBefore = int64(lines) - int64(bytes.Count(header, []byte("\n")))
-	sum := resumed(s.Sum)
-	err := create(path, func(to io.Writer) error {
-		if _, err := to.Write(header); err != nil {
-			return err
-		}
-		return f.read(s.Size, func(from io.Reader) error {
-			if limit >= 0 {
-				from = io.LimitReader(from, limit)
-			}
-			n, err := io.Copy(io.MultiWriter(to, sum, &lines), from)
-			s.Size, s.Lines = s.Size+n, int64(lines)
-			return err
-		})
-	})
-	if err != nil {
-		return s, err
-	}
-	return f.described(s, sum)
-}
-
-type lineCounter int64
-
-func (c *lineCounter) Write(p []byte) (int, error) {
-	*c += lineCounter(bytes.Count(p, []byte("\n")))
+func (t *tally) Write(p []byte) (int, error) {
+	t.bytes, t.lines = t.bytes+int64(len(p)), t.lines+countLines(p)
 	return len(p), nil
 }
 
-// described gives a stream that has grown its hashes.
-func (f *file) described(s stream, sum hash.Hash) (_ stream, err error) {
+func countLines(text []byte) int64 { return int64(bytes.Count(text, []byte("\n"))) }
+
+// header gives the bytes before a text file's first row. It reads no more than it must.
+func (f *file) header(text textfile.Options) ([]byte, error) {
+	for size := int64(window); f.Format.IsText(); size *= 16 {
+		start, err := f.bytesAt(0, size)
+		if err != nil {
+			return nil, err
+		}
+		cut, _ := textfile.WholeRows(bytes.NewReader(start), f.plainName(), f.Format, text) // the bytes are in memory
+		if cut.End > 0 || cut.IsStuck || int64(len(start)) < size || size > mostRehashed {
+			return start[:cut.Header:cut.Header], nil
+		}
+	}
+	return nil, nil
+}
+
+// A rest is what a file has beyond a stream. Its End is an offset in the file, and is the stream's own if no whole row follows.
+type rest struct {
+	textfile.Cut
+	size int64
+	// isBare says that the file has nothing but its header.
+	isBare bool
+}
+
+func (f *file) restOf(s stream, header []byte, text textfile.Options) (r rest, err error) {
+	if !f.Format.IsText() {
+		return rest{Cut: textfile.Cut{End: s.Size}, size: f.size()}, nil
+	}
+	own := int64(len(header))
+	if s.Size == 0 && !s.Borrowed {
+		header = nil
+	}
+	var read tally
+	err = f.read(s.Size, func(from io.Reader) (err error) {
+		all := io.MultiReader(bytes.NewReader(header), io.TeeReader(from, &read))
+		if r.Cut, err = textfile.WholeRows(all, f.plainName(), f.Format, text); err == nil {
+			_, err = io.Copy(io.Discard, all)
+		}
+		return err
+	})
+	r.End, r.size = s.Size+max(0, r.End-int64(len(header))), s.Size+read.bytes
+	r.isBare = s.Size == 0 && !s.Borrowed && r.size == own
+	return r, err
+}
+
+// toTheEnd stands for any size.
+const toTheEnd = math.MaxInt64
+
+// advance extends a stream with the file's bytes up to an offset, or as many as there are. It leaves Head and Tail as they were.
+func (f *file) advance(s stream, end int64, to io.Writer) (stream, error) {
+	var read tally
+	sum := s.sum()
+	err := f.read(s.Size, func(from io.Reader) error {
+		_, err := io.Copy(io.MultiWriter(to, sum, &read), io.LimitReader(from, end-s.Size))
+		return err
+	})
+	s.Size, s.Lines = s.Size+read.bytes, s.Lines+read.lines
 	s.Sum, _ = sum.(encoding.BinaryMarshaler).MarshalBinary() // it never fails
+	return s, err
+}
+
+// skipTo extends a stream with bytes that need not be loaded.
+func (f *file) skipTo(s stream, end int64) (stream, error) {
+	s, err := f.advance(s, end, io.Discard)
+	if err != nil {
+		return s, err
+	}
+	return f.described(s)
+}
+
+// copyTo is advance into a new file, which has a header before those bytes, and so many more after them.
+func (f *file) copyTo(path string, header []byte, s stream, end, more int64) (next stream, err error) {
+	err = create(path, func(to io.Writer) (err error) {
+		if _, err := to.Write(header); err != nil {
+			return err
+		}
+		if next, err = f.advance(s, end, to); err == nil && next.Size != end {
+			return errMoved
+		} else if err == nil && more > 0 {
+			_, err = f.advance(next, end+more, to)
+		}
+		return err
+	})
+	return next, err
+}
+
+// described gives a stream that has grown its hashes.
+func (f *file) described(s stream) (_ stream, err error) {
 	if s.Head, s.Tail, err = f.windows(s.Size); err != nil {
 		return s, err
 	}
@@ -208,7 +146,7 @@ func (f *file) described(s stream, sum hash.Hash) (_ stream, err error) {
 	if f.head = nil; s.Size > mostRehashed {
 		return s, nil
 	}
-	if same, err := f.continues(s); err != nil || !same {
+	if same, err := f.beginsWith(s); err != nil || !same {
 		return s, cmp.Or(err, errMoved)
 	}
 	return s, nil
@@ -219,12 +157,13 @@ func create(path string, write func(io.Writer) error) error {
 	if err := durable.MakeFolder(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	draft := path + ".draft"
-	to, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	draft := filepath.Join(filepath.Dir(path), ".draft")
+	to, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(write(to), to.Sync(), to.Close()); err != nil {
+		os.Remove(draft)
 		return err
 	}
 	return durable.Rename(draft, path)

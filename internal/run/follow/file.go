@@ -3,14 +3,13 @@ package follow
 // This file reads one followed file.
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -19,11 +18,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"braid/internal/base/fileformat"
+	"braid/internal/base/textfile"
 	"braid/internal/run/load"
 )
 
 const (
-	// window is how many of a stream's first and last bytes have a hash of their own.
+	// window is how many of a stream's first and last bytes have a hash of their own. Fewer may be equal by chance.
 	window = 4 << 10
 	// mostRehashed is the size from which a file that only grows is known by those two, and is not read again in each round.
 	mostRehashed = 16 << 20
@@ -34,53 +34,45 @@ const (
 // errMoved ends a round that a rotation has overtaken. The next one finds the file again.
 var errMoved = errors.New("a file was rotated while it was read")
 
+// An inode has a device's number and a file's.
+type inode [2]uint64
+
 // A file is as a search has found it. Nothing beyond that size is read.
 type file struct {
 	load.Found
+	// descriptor is set if the file is kept open. hasDeparted says that only this still leads to it.
+	descriptor  *os.File
+	hasDeparted bool
 	// place is that of its stream, or -1.
 	place int
-	// head has its first window, once that has been read.
-	head []byte
-	// linesBefore counts the lines that its copy lacks, once that has been made.
-	linesBefore int64
+	// formerPath is the one that its stream had before this round.
+	formerPath string
+	// head has its first window, once that has been read, and firstRow is as in a fingerprint.
+	head     []byte
+	firstRow uint64
 
 	// The rest is set by inspect.
 	id         uint64
+	born       time.Time
 	compressed bool
-	// finished says that its writer is done, as far as can be told. isDoubtful says that the system would not say who has it open.
-	finished, isDoubtful bool
-}
-
-// rotation matches what logrotate adds to a name: a number or a date.
-var rotation = regexp.MustCompile(`[.-][0-9][0-9_-]*$`)
-
-// unrotated gives the name that says a file's format, such as scans.csv for scans.csv.2.gz.
-func unrotated(path string) string {
-	if plain := rotation.ReplaceAllString(fileformat.UncompressedName(path), ""); fileformat.ByName(plain) != "" {
-		return plain
-	}
-	return path
-}
-
-// plainName is for a copy, which is never compressed.
-func (f *file) plainName() string {
-	name := filepath.Base(unrotated(f.Path))
-	if f.Format.IsText() {
-		return fileformat.UncompressedName(name)
-	}
-	return name
-}
-
-func (f *file) stem() string {
-	stem, _, _ := strings.Cut(filepath.Base(f.Path), ".")
-	return stem
+	// hole counts the zeros with which it begins, which are no part of its text.
+	hole int64
+	// finished says that its writer is done, and hasWriter that it is not, as far as can be told.
+	finished, hasWriter bool
+	// isDoubtful says that the system would not say who has it open.
+	isDoubtful bool
 }
 
 func (f *file) stat() *syscall.Stat_t { return f.Info.Sys().(*syscall.Stat_t) }
 
-func (f *file) inode() [2]uint64 { return [2]uint64{f.stat().Dev, f.stat().Ino} }
+func (f *file) inode() inode { return inode{f.stat().Dev, f.stat().Ino} }
+
+func (f *file) isDeleted() bool { return f.stat().Nlink == 0 }
 
 func (f *file) changed() time.Time { return time.Unix(f.stat().Ctim.Unix()) }
+
+// size is that of its text, unless it is compressed.
+func (f *file) size() int64 { return f.Info.Size() - f.hole }
 
 // stamp is never 0.
 func (f *file) stamp() uint64 {
@@ -90,15 +82,17 @@ func (f *file) stamp() uint64 {
 // isReadable reports whether a part of the file means anything. Only plain text can be read while it is written.
 func (f *file) isReadable() bool { return f.finished || f.Format.IsText() && !f.compressed }
 
-// with opens the file, unless another has taken its path.
-func (f *file) with(use func(*os.File) error) error {
-	opened, err := os.Open(f.Path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return errMoved
-	} else if err != nil {
-		return err
+// with gives the open file, unless it has been truncated or another has taken its path.
+func (f *file) with(use func(*os.File) error) (err error) {
+	opened := f.descriptor
+	if opened == nil {
+		if opened, err = os.Open(f.Path); errors.Is(err, fs.ErrNotExist) {
+			return errMoved
+		} else if err != nil {
+			return err
+		}
+		defer opened.Close()
 	}
-	defer opened.Close()
 	isAsFound := func() bool {
 		now, err := opened.Stat()
 		return err == nil && os.SameFile(now, f.Info) && now.Size() >= f.Info.Size()
@@ -112,29 +106,70 @@ func (f *file) with(use func(*os.File) error) error {
 	return err
 }
 
+// identify gives a stream's File for a path or a descriptor, and its time of birth if the system keeps that.
+func identify(descriptor int, path string) (id uint64, born time.Time) {
+	var about unix.Statx_t
+	if unix.Statx(descriptor, path, unix.AT_EMPTY_PATH, unix.STATX_BTIME|unix.STATX_INO, &about) != nil {
+		var plain unix.Stat_t // without that time, the inode has to do
+		_ = unix.Fstatat(descriptor, path, &plain, unix.AT_EMPTY_PATH)
+		about = unix.Statx_t{Ino: plain.Ino}
+	}
+	if about.Btime.Sec != 0 {
+		born = time.Unix(about.Btime.Sec, int64(about.Btime.Nsec))
+	}
+	return xxh3.HashString(fmt.Sprintln(about.Ino, about.Btime)), born
+}
+
 // inspect finds out whether the file is still being written. A lease shows that for the user's own files on a local disk. Any other
 // must have been left alone for longer and, if it is text, which may end anywhere, must have been renamed since.
-func (f *file) inspect(now time.Time) error {
+func (f *file) inspect(now time.Time, text textfile.Options) error {
 	return f.with(func(opened *os.File) error {
-		var born unix.Statx_t
-		_ = unix.Statx(int(opened.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &born) // without that time, the inode has to do
-		f.id = xxh3.HashString(fmt.Sprintln(f.stat().Ino, born.Btime))
-		if f.Format.IsText() {
-			_, f.compressed, _ = fileformat.Decompress(f.Path, opened) // an error comes again when it is read
+		if f.id, f.born = identify(int(opened.Fd()), ""); f.born.IsZero() {
+			f.born = f.Info.ModTime()
 		}
-		_, err := unix.FcntlInt(opened.Fd(), unix.F_SETLEASE, unix.F_RDLCK) // closing gives it back
-		latest, _ := opened.Stat()
+		if f.Format.IsText() { // an error comes again when it is read
+			_, f.compressed, _ = fileformat.Decompress(f.Path, io.NewSectionReader(opened, 0, f.Info.Size()))
+		}
+		_, err := unix.FcntlInt(opened.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+		if err == nil {
+			_, _ = unix.FcntlInt(opened.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // it cannot fail for its holder
+		}
 		switch quiet := now.Sub(f.changed()); {
-		case latest == nil || latest.Size() != f.Info.Size():
 		case err == nil:
 			f.finished = quiet >= settleFor
 		case errors.Is(err, unix.EAGAIN) && !isRemote(opened):
+			f.hasWriter = true
 		default:
-			f.isDoubtful = true
-			f.finished = quiet >= copyWithin && (!f.Format.IsText() || f.compressed || f.changed().After(f.Info.ModTime()))
+			mayGrow := f.Format.IsText() && !f.compressed && !f.hasDeparted && !f.changed().After(f.Info.ModTime())
+			f.isDoubtful, f.hasWriter, f.finished = true, mayGrow && quiet < copyWithin, quiet >= copyWithin && !mayGrow
+		}
+		if latest, _ := opened.Stat(); latest == nil || latest.Size() != f.Info.Size() {
+			f.finished = false
+		}
+		if f.Format.IsText() && f.isReadable() {
+			f.hole = f.findHole(opened, text)
 		}
 		return nil
 	})
+}
+
+// findHole counts the zeros that a writer leaves which keeps its offset when its file is truncated.
+func (f *file) findHole(opened *os.File, text textfile.Options) (hole int64) {
+	if !f.compressed {
+		hole, _ = unix.Seek(int(opened.Fd()), 0, unix.SEEK_DATA) // without it, all of them are read
+		hole = min(max(hole, 0), f.Info.Size())
+	}
+	_ = f.read(hole, func(from io.Reader) error { // an error comes again when its rows are read
+		for buffered := bufio.NewReader(from); ; hole++ {
+			if b, err := buffered.ReadByte(); err != nil || b != 0 {
+				return nil
+			}
+		}
+	})
+	if hole == 1 || strings.Contains(text.Encoding, "16") { // UTF-16 has a zero in each letter
+		return hole &^ 1
+	}
+	return hole
 }
 
 // isRemote reports whether a file is on a server, which refuses a lease just as a writer would.
@@ -147,24 +182,20 @@ func isRemote(opened *os.File) bool {
 	return kind == unix.NFS_SUPER_MAGIC || kind == unix.CIFS_SUPER_MAGIC || kind == unix.SMB2_SUPER_MAGIC
 }
 
-// read gives the file's bytes from an offset on, once decompressed.
+// read gives the file's bytes from an offset on, once decompressed and without its hole.
 func (f *file) read(offset int64, use func(io.Reader) error) error {
+	offset += f.hole
 	return f.with(func(opened *os.File) error {
-		whole := io.NewSectionReader(opened, 0, f.Info.Size())
-		if f.Format.IsText() && f.Info.Size() > 0 {
-			plain, compressed, err := fileformat.Decompress(f.Path, whole)
-			if compressed && err == nil {
-				if _, err = io.CopyN(io.Discard, plain, offset); err == nil || err == io.EOF {
-					err = use(plain)
-				}
-			}
-			if err != nil {
-				return fmt.Errorf("read %s: %w", f.Path, err)
-			} else if compressed {
-				return nil
+		if !f.compressed || f.Info.Size() == 0 {
+			return use(io.NewSectionReader(opened, offset, max(0, f.Info.Size()-offset)))
+		}
+		plain, _, err := fileformat.Decompress(f.Path, io.NewSectionReader(opened, 0, f.Info.Size()))
+		if err == nil {
+			if _, err = io.CopyN(io.Discard, plain, offset); err == nil || err == io.EOF {
+				err = use(plain)
 			}
 		}
-		return use(io.NewSectionReader(opened, offset, max(0, f.Info.Size()-offset)))
+		return err
 	})
 }
 
@@ -177,6 +208,27 @@ func (f *file) bytesAt(offset, size int64) (data []byte, err error) {
 	return data, err
 }
 
+// readHead sets head.
+func (f *file) readHead() (err error) {
+	if f.head == nil {
+		f.head, err = f.bytesAt(0, window)
+	}
+	return err
+}
+
+// readFirstRow sets firstRow, for a file of text.
+func (f *file) readFirstRow(text textfile.Options) error {
+	if !f.Format.IsText() || f.firstRow != 0 {
+		return nil
+	}
+	start, err := f.bytesAt(0, load.FirstRowBytes)
+	if f.Format == fileformat.CSV && !f.finished { // its last line may go on
+		start = start[:bytes.LastIndexAny(start, "\r\n")+1]
+	}
+	f.firstRow = load.FirstRow(start, f.Format, text)
+	return err
+}
+
 // windows gives a stream's Head and Tail, if it is the file's first bytes.
 func (f *file) windows(size int64) (head, tail uint64, _ error) {
 	first, err := f.bytesAt(0, min(size, window))
@@ -187,43 +239,52 @@ func (f *file) windows(size int64) (head, tail uint64, _ error) {
 	return xxh3.Hash(first), xxh3.Hash(last), err
 }
 
-// continues reports whether the file begins with all of a stream.
+// continues reports whether the file begins with all of a stream. One from before disk format 16 may take in its hole.
 func (f *file) continues(s stream) (bool, error) {
-	if !f.compressed && f.Info.Size() < s.Size {
+	continues, err := f.beginsWith(s)
+	if continues || err != nil || f.hole == 0 {
+		return continues, err
+	}
+	whole := *f
+	whole.hole, whole.head = 0, nil
+	if continues, err = whole.beginsWith(s); continues {
+		*f = whole
+	}
+	return continues, err
+}
+
+func (f *file) beginsWith(s stream) (bool, error) {
+	if !f.compressed && f.size() < s.Size {
 		return false, nil
 	}
-	if f.head == nil {
-		var err error
-		if f.head, err = f.bytesAt(0, window); err != nil {
-			return false, err
-		}
+	if err := f.readHead(); err != nil || xxh3.Hash(f.head[:min(s.Size, int64(len(f.head)))]) != s.Head {
+		return false, err
 	}
-	if xxh3.Hash(f.head[:min(s.Size, int64(len(f.head)))]) != s.Head {
-		return false, nil
-	}
-	if s.File == f.id && s.Size > mostRehashed && f.Info.Size() > s.Size && !f.compressed {
+	if s.File == f.id && s.Size > mostRehashed && f.size() > s.Size && !f.compressed {
 		_, tail, err := f.windows(s.Size)
 		return tail == s.Tail, err
 	}
-	is, was := resumed(nil), resumed(s.Sum)
-	err := f.read(0, func(from io.Reader) error {
-		_, err := io.Copy(is, io.LimitReader(from, s.Size))
-		return err
-	})
-	return bytes.Equal(is.Sum(nil), was.Sum(nil)), err
+	first, err := f.advance(stream{}, s.Size, io.Discard)
+	return first.content() == s.content(), err
 }
 
-// beginsLike reports whether one of two files begins with all of the other, as far as a good part of them shows.
-func (f *file) beginsLike(other *file) (bool, error) {
-	for _, size := range []int64{window, 64 * window} { // nearly all differ in the first
-		own, err := f.bytesAt(0, size)
-		if err != nil {
-			return false, err
-		}
-		theirs, err := other.bytesAt(0, size)
-		if err != nil || !bytes.HasPrefix(own, theirs) && !bytes.HasPrefix(theirs, own) {
-			return false, err
+// isStartOf reports whether another file begins with all of this one, as far as a good part of them shows.
+// A file that is kept open is read as it is now, since it may have grown since the search.
+func (f *file) isStartOf(other *file) (bool, error) {
+	if other.descriptor != nil && !other.compressed {
+		grown := *other
+		if info, err := other.descriptor.Stat(); err == nil && info.Size() > other.Info.Size() {
+			grown.Info, grown.head, other = info, nil, &grown
 		}
 	}
-	return true, nil
+	if !f.compressed && !other.compressed && f.size() > other.size() {
+		return false, nil
+	}
+	if err := errors.Join(f.readHead(), other.readHead()); err != nil || !bytes.HasPrefix(other.head, f.head) {
+		return false, err
+	}
+	const goodPart = 64 * window
+	own, err := f.bytesAt(0, goodPart)
+	theirs, failed := other.bytesAt(0, goodPart)
+	return bytes.HasPrefix(theirs, own), errors.Join(err, failed)
 }

@@ -2,9 +2,11 @@ package follow
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -37,16 +39,17 @@ type rig struct {
 	unlock func()
 	// later is how far the follower's clock is ahead of the files'.
 	later time.Duration
-	// loaded has each copy's bytes by its path, and found those that were offered as possibly loaded.
-	loaded map[string]string
-	found  []string
+	site  *fakeSite
+	// found has the copies that were offered as possibly loaded.
+	found []string
 	// answer is given once a load has been made.
 	answer error
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{T: t, logs: t.TempDir(), loaded: map[string]string{}, unlock: func() {}}
-	r.follower = &follower{Config: Config{Spec: load.Spec{Table: "t", Paths: []string{r.logs}}, State: t.TempDir(), Load: r.load, Warn: func(string) {}}}
+	r := &rig{T: t, logs: t.TempDir(), unlock: func() {}}
+	r.site = &fakeSite{lacks: map[uint64]string{}, failed: map[string]bool{}}
+	r.follower = &follower{Config: Config{Spec: load.Spec{Table: "t", Paths: []string{r.logs}}, State: t.TempDir(), Site: r.site, Load: r.load, Warn: func(string) {}}}
 	r.restart()
 	t.Cleanup(func() { r.unlock() })
 	must(r.step(t.Context()))
@@ -62,15 +65,20 @@ func (r *rig) restart() {
 
 func (r *rig) load(_ context.Context, spec load.Spec) error {
 	for _, path := range spec.Paths {
-		text := string(must(os.ReadFile(path)))
-		if was, known := r.loaded[path]; known && was != text {
-			r.Errorf("%s was offered with %q, and now with %q", path, was, text)
-		}
-		if r.loaded[path] = text; spec.SkipLoaded && !spec.Append {
-			r.found = append(r.found, text)
+		if spec.SkipLoaded && !spec.Append {
+			r.found = append(r.found, string(must(os.ReadFile(path))))
 		}
 	}
-	return r.answer
+	return cmp.Or(r.site.load(spec), r.answer)
+}
+
+// loaded has each copy's bytes by its path.
+func (r *rig) loaded() map[string]string {
+	all := map[string]string{}
+	for _, f := range r.site.files {
+		all[f.path] = f.text
+	}
+	return all
 }
 
 func (r *rig) path(name string) string { return filepath.Join(r.logs, name) }
@@ -91,12 +99,25 @@ func (r *rig) look(age time.Duration) {
 	}
 }
 
-// rows reads the copies as CSV files with the header n,text.
+// rows reads the table's files, which have the columns n and text.
 func (r *rig) rows() (rows []string) {
-	for path, text := range r.loaded {
-		records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
-		if err != nil || len(records) < 2 || strings.Join(records[0], ",") != "n,text" {
-			r.Fatalf("%s has %q: %v", path, text, err)
+	for _, f := range r.site.files {
+		if strings.Contains(filepath.Base(f.path), ".json") {
+			for objects := json.NewDecoder(strings.NewReader(f.text)); objects.More(); {
+				var row struct {
+					N    int
+					Text string
+				}
+				must(0, objects.Decode(&row))
+				rows = append(rows, fmt.Sprint(row.N, ",", row.Text))
+			}
+			continue
+		}
+		records, err := csv.NewReader(strings.NewReader(f.text)).ReadAll()
+		if f.Part == nil && f.text == "" {
+			continue
+		} else if err != nil || len(records) < 2 || strings.Join(records[0], ",") != "n,text" {
+			r.Fatalf("%s has %.30q: %v", f.path, f.text, err)
 		}
 		for _, record := range records[1:] {
 			rows = append(rows, strings.Join(record, ","))
@@ -108,7 +129,12 @@ func (r *rig) rows() (rows []string) {
 func (r *rig) want(rows ...string) {
 	r.Helper()
 	if got := r.rows(); !slices.Equal(got, slices.Sorted(slices.Values(rows))) {
-		r.Fatalf("the table has %d rows, want %d: %.500q", len(got), len(rows), got)
+		surplus := map[string]int{}
+		for i, row := range slices.Concat(got, rows) {
+			surplus[row[:min(len(row), 12)]] += cmp.Compare(2*len(got), 2*i+1)
+		}
+		maps.DeleteFunc(surplus, func(_ string, n int) bool { return n == 0 })
+		r.Fatalf("the table has %d rows, want %d; its surplus is %v, and jobs wait for %v", len(got), len(rows), surplus, r.site.lacks)
 	}
 }
 
@@ -278,8 +304,8 @@ func TestALastLineWithoutAnEndWaitsForItsWriter(t *testing.T) {
 	r.look(time.Hour)
 	r.want("1,a", "2,b", "3,c")
 	r.write("a.csv", "n,text\n1,a\n2,b\n3,cd\n")
-	if _, err := r.step(t.Context()); err == nil || !strings.Contains(err.Error(), "cut short") {
-		t.Errorf("a row that was loaded has grown, and the follower says %v", err)
+	if r.look(time.Hour); !r.site.holdsJobs() {
+		t.Error("a row that was loaded has grown, and no job waits")
 	}
 }
 
@@ -293,7 +319,7 @@ func TestAFolderThatWasNotMountedForAWhileIsNotLoadedAgain(t *testing.T) {
 	must(0, os.Rename(away, r.path("day=1")))
 	r.look(25 * time.Hour)
 	r.want("1,a")
-	for path := range r.loaded {
+	for path := range r.loaded() {
 		if filepath.Base(filepath.Dir(path)) != "day=1" {
 			t.Errorf("the copy %s has lost its partition", path)
 		}
@@ -324,13 +350,13 @@ func TestAFileWithoutLinesIsTakenOnlyOnceItIsFinished(t *testing.T) {
 		must(out.WriteString(text[len(text)-3:]))
 		must(0, out.Close())
 		r.look(time.Hour)
-		for _, got := range r.loaded {
+		for _, got := range r.loaded() {
 			if got != text {
 				t.Errorf("%s was loaded as %q", name, got)
 			}
 		}
-		if len(r.loaded) != 1 {
-			t.Errorf("%s was loaded in %d parts", name, len(r.loaded))
+		if len(r.loaded()) != 1 {
+			t.Errorf("%s was loaded in %d parts", name, len(r.loaded()))
 		}
 	}
 }
@@ -349,7 +375,7 @@ func TestLaterLinesGetAllThatComesBeforeTheFirstRow(t *testing.T) {
 			r.write("a.csv", head+rows)
 			r.look(0)
 		}
-		if got := slices.Sorted(maps.Values(r.loaded)); !slices.Equal(got, []string{head + "1\n", head + "2\n"}) {
+		if got := slices.Sorted(maps.Values(r.loaded())); !slices.Equal(got, []string{head + "1\n", head + "2\n"}) {
 			t.Errorf("the copies have %q", got)
 		}
 	}
@@ -372,4 +398,133 @@ func TestAStateThatCannotBeTrustedIsRefused(t *testing.T) {
 	content[len(content)-1] ^= 1
 	must(0, os.WriteFile(r.statePath(), content, 0o600))
 	refused(r.Config, "damaged")
+}
+
+func numbered(from, to int) (text string, rows []string) {
+	for n := from; n < to; n++ {
+		rows = append(rows, fmt.Sprintf("%d,request %d was served", n, n))
+	}
+	return strings.Join(rows, "\n") + "\n", rows
+}
+
+func TestALiveLogIsReadBesideARotationWithOnlyItsHeader(t *testing.T) {
+	r := newRig(t)
+	r.write("app.csv.1", "n,text\n")
+	out := r.appendTo("app.csv")
+	defer out.Close()
+	must(out.WriteString("n,text\n1,a\n"))
+	r.look(settleFor)
+	r.want("1,a")
+}
+
+func TestJobsWaitFromTheFirstBatchOfABacklogToItsLast(t *testing.T) {
+	r := newRig(t)
+	for n := range batchFiles + 1 {
+		r.write(fmt.Sprintf("device%d.csv", n), fmt.Sprintf("n,text\n%d,a\n", n))
+	}
+	r.Load = func(ctx context.Context, spec load.Spec) error {
+		if !r.site.holdsJobs() {
+			t.Errorf("no job waits while %d files are loaded", len(spec.Paths))
+		}
+		return r.load(ctx, spec)
+	}
+	if r.look(0); len(r.rows()) != batchFiles+1 || r.site.holdsJobs() {
+		t.Errorf("the table has %d rows, and jobs wait for %v", len(r.rows()), r.site.lacks)
+	}
+}
+
+func TestABrokenLastLineIsJudgedAgainWhenItGoesOn(t *testing.T) {
+	r := newRig(t)
+	r.write("a.csv", "n,text\n1,a\n2")
+	r.look(time.Hour)
+	r.look(time.Hour)
+	r.write("a.csv", "n,text\n1,a\n20,b\n")
+	r.look(time.Hour)
+	if got := slices.Sorted(maps.Values(r.loaded())); !slices.Equal(got, []string{"n,text\n1,a\n2", "n,text\n20,b\n"}) || r.site.holdsJobs() {
+		t.Errorf("the copies have %q, and jobs wait for %v", got, r.site.lacks)
+	}
+}
+
+func TestADuplicateIsSkippedThoughItIsSeenInPieces(t *testing.T) {
+	for _, lines := range []int{4, 2000} {
+		r := newRig(t)
+		r.Text.SkipDuplicates = true
+		text, rows := numbered(0, lines)
+		half, _ := numbered(0, lines/2)
+		for _, name := range []string{"batch.csv", "resent.csv"} {
+			for _, part := range []string{half, text} {
+				r.write(name, "n,text\n"+part)
+				r.look(2 * settleFor)
+			}
+		}
+		if r.want(rows...); r.site.holdsJobs() {
+			t.Errorf("jobs wait for %v", r.site.lacks)
+		}
+	}
+}
+
+func TestAFileThatMayRepeatLoadedRowsHoldsJobsUntilItIsLoadedByHand(t *testing.T) {
+	text, rows := numbered(0, 1000)
+	for name, rewritten := range map[string]string{
+		"day=1/a.csv":  strings.Replace(text, "900,request", "900,order", 1),
+		"day=1/b.csv":  text + "1000,a\n",
+		"day=1//a.csv": text[:strings.Index(text, "900,")],
+	} {
+		r := newRig(t)
+		r.write("day=1/a.csv", "n,text\n"+text)
+		r.look(time.Hour)
+		must(0, os.Remove(r.path("day=1/a.csv")))
+		r.write(name, "n,text\n"+rewritten)
+		r.look(time.Hour)
+		if r.want(rows...); !r.site.holdsJobs() {
+			t.Errorf("%s holds no job", name)
+		}
+		r.site.replace("day=1", r.path(name))
+		r.look(time.Hour)
+		if r.want(strings.Split(strings.TrimSpace(rewritten), "\n")...); r.site.holdsJobs() {
+			t.Errorf("%s was loaded by hand, and jobs wait for %v", name, r.site.lacks)
+		}
+	}
+}
+
+func TestRowsThatStayUnreadableHoldJobs(t *testing.T) {
+	for name, text := range map[string]string{"a.json": "[\n{\"n\": 1},\n", "a.csv": "n,text\n1,\"a\n2,b\n"} {
+		r := newRig(t)
+		out := r.appendTo(name)
+		defer out.Close()
+		must(out.WriteString(text))
+		if r.look(0); r.site.holdsJobs() {
+			t.Errorf("%s holds jobs at once", name)
+		}
+		if r.look(longestWait); !r.site.holdsJobs() {
+			t.Errorf("%s holds no job", name)
+		}
+	}
+}
+
+func TestARestoreBringsBackNoRowsThatWereDroppedBeforeItsBackup(t *testing.T) {
+	r := newRig(t)
+	for n := range 3 {
+		r.write(fmt.Sprintf("day=%d/a.csv", n), fmt.Sprintf("n,text\n%d,a\n", n))
+		r.look(0)
+	}
+	r.site.files, r.site.epoch = r.site.files[1:2], 1
+	r.look(0)
+	r.want("1,a", "2,a")
+}
+
+func TestAHeldCopyGoesOnceItsFileIsCorrectedAndReplaced(t *testing.T) {
+	r := newRig(t)
+	r.write("day=1/a.csv", "n,text\n1,a\n2,BAD\n")
+	r.write("day=1/b.csv", "n,text\n3,c\n")
+	r.look(time.Hour)
+	if r.want("3,c"); !r.site.holdsJobs() {
+		t.Error("no job waits")
+	}
+	r.write("day=1/a.csv", "n,text\n1,a\n2,b\n")
+	r.site.replace("day=1", r.path("day=1/a.csv"), r.path("day=1/b.csv"))
+	r.look(time.Hour)
+	if r.want("1,a", "2,b", "3,c"); r.site.holdsJobs() {
+		t.Errorf("jobs wait for %v", r.site.failed)
+	}
 }

@@ -114,7 +114,8 @@ type task struct {
 
 // do has one node after another try a task, and then the loader.
 func (c *crew) do(ctx context.Context, t task) error {
-	shared := !slices.ContainsFunc(t.sources, func(s *source) bool { return s.stamp == "" })
+	// Only this process knows what the earlier lines of a follower's copy have shown.
+	shared := !slices.ContainsFunc(t.sources, func(s *source) bool { return s.stamp == "" || s.original.Path != "" })
 	var tried []*worker
 	for malformed := false; ; {
 		w, err := c.take(ctx, shared && !malformed && len(tried) < nodesTried, tried)

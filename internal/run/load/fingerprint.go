@@ -39,7 +39,7 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, text textfile.
 // name gives the source its id and its fingerprint, from what its bytes gave.
 func (s *source) name(hash []byte, f *api.Fingerprint) {
 	f.Path, f.Stamp, f.Name, f.Folder = PathHash(s.real), s.metadata(), s.nameInPartition(), s.overwrittenFolder()
-	f.RealFolder, f.Inode = uint32(s.realFolder()), s.inode()
+	f.RealFolder, f.Inode, f.Part = uint32(s.realFolder()), s.inode(), s.original.Part
 	s.hash, s.id, s.fingerprint = hash, piece.Name([]byte(s.real), hash), f
 }
 
@@ -60,10 +60,7 @@ func fingerprint(ctx context.Context, pool *kernel.Pool, path string, text textf
 	if err != nil {
 		return nil, nil, undecodable{err}
 	}
-	stored, rows := sha256.New(), new(rowSampler)
-	if format == fileformat.CSV {
-		rows.csv, rows.skip = &text, !text.Headerless()
-	}
+	stored, rows := sha256.New(), newRowSampler(format, text)
 	content := stored
 	if from := bufio.NewReaderSize(io.TeeReader(file, stored), longestLine); !format.IsText() || isEmpty(from) { // conversion refuses an empty a.csv.gz
 		_, err = io.Copy(io.Discard, from)

@@ -75,6 +75,8 @@ type Progress struct {
 	Load       string `json:"load,omitempty"` // the id of the load that added them
 	// Rejected counts the lines that were set aside. They are not among the Rows.
 	Rejected int64 `json:"rejected,omitempty"`
+	// RejectedIn counts them by path, for the files that this process has converted.
+	RejectedIn map[string]int64 `json:"-"`
 	// Of the new files, ResumedFiles had been stored by an interrupted load, and NodeFiles were converted by the site's nodes.
 	ResumedFiles int `json:"resumed_files,omitempty"`
 	NodeFiles    int `json:"node_files,omitempty"`
@@ -110,6 +112,7 @@ func loadAll(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec
 func (p Progress) plus(more Progress) Progress {
 	p.Files, p.InputBytes, p.Splits, p.Rows, p.Bytes = p.Files+more.Files, p.InputBytes+more.InputBytes, p.Splits+more.Splits, p.Rows+more.Rows, p.Bytes+more.Bytes
 	p.HealedFiles, p.HealedRows, p.Load = p.HealedFiles+more.HealedFiles, p.HealedRows+more.HealedRows, cmp.Or(p.Load, more.Load)
+	p.RejectedIn = withCounts(p.RejectedIn, more.RejectedIn)
 	if p.Rejected += more.Rejected; more.Files > 0 {
 		p.Notes = append(p.Notes, fmt.Sprintf("%d of the files came while this command ran, and are in %s", more.Files, more.Load))
 	}
@@ -490,6 +493,9 @@ func (l *loader) convert(ctx context.Context, b *batch) error {
 			return fmt.Errorf("store a split of %s: %w", b.sources[0].path, err)
 		}
 		b.splits = append(b.splits, splitOf(c, b.sources[0].partition, stored.File, stored.Home))
+		if len(c.Rejected) > 0 {
+			l.note(func(p *Progress) { p.RejectedIn = withCounts(p.RejectedIn, c.Rejected) })
+		}
 	}
 	return nil
 }

@@ -3,10 +3,10 @@ package load
 // This file keeps a bad line, or a bad file, from costing more than itself. See journal/rejected-lines.md.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,15 +17,6 @@ import (
 	"braid/internal/base/textfile"
 	"braid/internal/kernel"
 )
-
-// An Original is the file of which a source is a copy, from some line on.
-type Original struct {
-	Path string `cbor:"1,keyasint"`
-	// LinesBefore is what must be added to the number of a line of the copy.
-	LinesBefore int64 `cbor:"2,keyasint,omitempty"`
-}
-
-func (s *source) trueName() string { return printable(cmp.Or(s.original.Path, s.path)) }
 
 func (l chooser) refuseReservedNames() error {
 	for _, c := range piece.RejectColumns() {
@@ -52,6 +43,15 @@ func rejectedIn(split *api.Split) int64 {
 		return split.Rows - split.Stats[i].Nulls
 	}
 	return 0
+}
+
+// withCounts adds to a map, which may be nil.
+func withCounts(counts, more map[string]int64) map[string]int64 {
+	if counts == nil {
+		return more
+	}
+	maps.Copy(counts, more)
+	return counts
 }
 
 var hasLineNumber = regexp.MustCompile(`: line \d+: `)

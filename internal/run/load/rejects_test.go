@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"braid/client"
 	"braid/internal/base/textfile"
 	"braid/internal/run/follow"
 	"braid/internal/run/load"
@@ -107,6 +108,7 @@ func TestAFollowerGoesOnAfterABadLine(t *testing.T) {
 	s, logs := startSite(t, 1), t.TempDir()
 	s.quarantine(s.write(t.TempDir(), "bin=0/0.csv", "kg,name\n0,ada\n"), nil)
 	config := follow.Config{Spec: load.Spec{Table: "t", Paths: []string{logs}, Loader: "dock"}, State: t.TempDir(), Warn: func(string) {}}
+	config.Site = client.Follower{Client: s.At("a")}
 	// followFor runs a follower until it has tried so many loads.
 	followFor := func(loads int) {
 		ctx, stop := context.WithCancel(s.Context())

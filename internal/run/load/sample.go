@@ -27,6 +27,13 @@ type rowSampler struct {
 	line     []byte   // the start of one that the last write did not end
 }
 
+func newRowSampler(format fileformat.Format, text textfile.Options) *rowSampler {
+	if format != fileformat.CSV {
+		return new(rowSampler)
+	}
+	return &rowSampler{csv: &text, skip: !text.Headerless()}
+}
+
 // longestLine bounds the memory for a file without line ends. The rest of a longer line is not hashed.
 const longestLine = 64 << 10
 

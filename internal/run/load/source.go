@@ -58,7 +58,10 @@ func (s *source) inode() uint32 {
 
 func forKernel(sources []*source) (list []kernel.Source) {
 	for _, s := range sources {
-		list = append(list, kernel.Source{Path: s.path, Partition: s.partition, Name: s.trueName(), LinesBefore: s.original.LinesBefore})
+		list = append(list, kernel.Source{
+			Path: s.path, Partition: s.partition, Name: s.trueName(),
+			LinesBefore: s.original.LinesBefore, RejectedBefore: s.original.RejectedBefore, DoublesQuotes: s.original.DoublesQuotes,
+		})
 	}
 	return list
 }
@@ -86,6 +89,7 @@ type finder struct {
 type trouble struct {
 	path       string
 	partitions []string
+	err        error
 }
 
 // noFiles is the error of a search that met with no trouble, and found nothing.
@@ -95,25 +99,6 @@ type noFiles struct{ error }
 type route struct {
 	path       string
 	partitions []string
-}
-
-// A Found is a file that a load would take.
-type Found struct {
-	Path, Partition string
-	Info            fs.FileInfo
-	Format          fileformat.Format
-}
-
-// Search finds files as a load does, but goes by another name for each one's format. It may find none.
-func Search(paths []string, text textfile.Options, nameOf func(path string) string) (found []Found, _ error) {
-	sources, err := (&finder{text: text, nameOf: nameOf}).find(paths)
-	if errors.As(err, new(noFiles)) {
-		return nil, nil
-	}
-	for _, s := range sources {
-		found = append(found, Found{s.path, s.partition, s.info, s.format})
-	}
-	return found, err
 }
 
 // find lists the files that the paths name or hold.
@@ -169,7 +154,7 @@ func checkOutputOf(path string, checked map[string]error) error {
 // visit notes how the search of a path went, given the partitions above it.
 func (f *finder) visit(path string, partitions []string, err error) {
 	if f.searched = append(f.searched, path); err != nil {
-		f.err, f.troubles = cmp.Or(f.err, err), append(f.troubles, trouble{path, partitions})
+		f.err, f.troubles = cmp.Or(f.err, err), append(f.troubles, trouble{path, partitions, err})
 	}
 }
 

@@ -87,7 +87,7 @@ func (v victim) routes(t *testing.T) (all []route) {
 		"SelectPart": &api.SelectPartRequest{Job: v.ended.Id, Selection: &api.Selection{Sql: "FROM it"}}, "DoGet": &flight.Ticket{Ticket: ticket},
 	}
 	const listings = "Jobs History Tables Catalog Grants Loads Users Nodes Doctor Forecast Backup Environments "
-	const shortAnswers = "TablesRead Declare CopyBy Restrict Release Retain Seal Drop Revert Attach Detach AnnounceLoad Forgo BeginLoad PutSplit ReuseSplits Readers ReadFiles " +
+	const shortAnswers = "TablesRead Declare CopyBy Restrict Release Retain Seal Drop Revert Attach Detach AnnounceLoad Follow LoadedFiles Forgo BeginLoad PutSplit ReuseSplits Readers ReadFiles " +
 		"ListSplits CommitLoad RenewLoad AbortLoad Keep BackupSaved SetUser RevokeUser CapPriority GiveName Invite Drain Remove DeclareLost " +
 		"BeginEnvironment PutEnvironmentChunk AddEnvironment RemoveEnvironment " +
 		"Handshake ListFlights GetFlightInfo PollFlightInfo GetSchema DoPut DoExchange DoAction ListActions"

@@ -26,7 +26,7 @@ func TestEveryProcedureNeedsItsRole(t *testing.T) {
 		"monitor": {"Nodes", "Doctor", "Forecast"},
 		"read":    reading,
 		"submit":  append([]string{"Submit", "PlanRead", "SelectPart", "Cancel", "Retry", "Drop", "BeginEnvironment", "PutEnvironmentChunk", "AddEnvironment", "RemoveEnvironment"}, reading...),
-		"load":    {"AnnounceLoad", "Forgo", "BeginLoad", "PutSplit", "ReuseSplits", "Readers", "ReadFiles", "ListSplits", "CommitLoad", "RenewLoad", "AbortLoad", "Revert", "Seal", "Attach"},
+		"load":    {"AnnounceLoad", "Follow", "LoadedFiles", "Forgo", "BeginLoad", "PutSplit", "ReuseSplits", "Readers", "ReadFiles", "ListSplits", "CommitLoad", "RenewLoad", "AbortLoad", "Revert", "Seal", "Attach"},
 	} {
 		allowed[must(c.admin("a").SetUser(c.ctx, &api.User{Name: role, Roles: []string{role}}))] = procedures
 	}

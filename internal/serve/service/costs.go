@@ -27,7 +27,7 @@ func costOf(procedure string, c Config) budget.Cost {
 	switch procedure {
 	case api.BraidPutSplitProcedure, api.BraidPutEnvironmentChunkProcedure:
 		cost.Streamed = true
-	case api.BraidBeginLoadProcedure, api.BraidAnnounceLoadProcedure:
+	case api.BraidBeginLoadProcedure, api.BraidAnnounceLoadProcedure, api.BraidFollowProcedure, api.BraidLoadedFilesProcedure:
 		cost.Request, cost.Answer = maxLoadRequest, oneFile
 	case api.BraidListSplitsProcedure, api.BraidCommitLoadProcedure, api.BraidReadFilesProcedure:
 		cost.Request = maxPageRequest

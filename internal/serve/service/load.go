@@ -298,6 +298,7 @@ func parseSource(s *api.Source) (tabledb.Source, error) {
 		}
 		source.Fingerprint = tabledb.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, RealFolder: f.RealFolder, Narrower: f.Narrower, Outline: f.Outline, Stamp: f.Stamp, Inode: f.Inode, Size: f.Size}
 		source.Fingerprint.LastLine = tabledb.LastLines(f.LastLine)
+		source.Fingerprint.Part = parsePart(f.Part)
 	}
 	return source, checkPartition(s.Partition)
 }

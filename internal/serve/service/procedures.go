@@ -53,6 +53,8 @@ var procedures = map[string]procedure{
 	api.BraidRemoveEnvironmentProcedure:   {auth.Submit, showsNoData},
 
 	api.BraidAnnounceLoadProcedure: {auth.Load, showsNoData},
+	api.BraidFollowProcedure:       {auth.Load, showsNoData},
+	api.BraidLoadedFilesProcedure:  {auth.Load, forLoaders},
 	api.BraidForgoProcedure:        {auth.Load, showsNoData},
 	api.BraidBeginLoadProcedure:    {auth.Load, forLoaders},
 	api.BraidPutSplitProcedure:     {auth.Load, showsNoData},

@@ -81,6 +81,7 @@ type Config struct {
 // A Service is the API's handlers. The gate has put their user in the context.
 type Service struct {
 	Config
+	followers
 	site      piece.Site
 	reader    *load.Reader
 	renewer   *keep.Renewer
@@ -104,6 +105,7 @@ func Register(config Config) Binder {
 
 		announcing: newLoadStep(), beginning: newLoadStep(), committing: newLoadStep(),
 	}
+	s.followers = followers{s}
 	s.manifests, _ = lru.New[tabledb.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
 	s.outputs, _ = lru.New[tabledb.JobID, *api.Relation](cachedOutputs)
 	s.readings, _ = lru.New[reading, time.Time](auditedReads)
