@@ -172,16 +172,18 @@ var mistakes = map[string]func(o operator){
 		o.says("load shifted ./in", "^loaded 101 rows")
 		o.answer("SELECT count(*) FROM shifted", "201")
 	},
+	"a file that is moved and changed, after a day too small to show that rows do not recur": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 5), "in/day=2024-03-02/b.csv", numbers(201, 300))
+		o.says("load slid ./in", "^loaded 105 rows")
+		o.Must(os.RemoveAll(o.dir + "/in/day=2024-03-02"))
+		o.write("in/day=2024-03-03/b.csv", numbers(201, 301))
+		o.says("load slid ./in/day=2024-03-03", "has gone from its folder")
+	},
 	"a daily snapshot, which is no mistake": func(o operator) {
 		for date := 1; date <= 3; date++ {
 			for table, flags := range map[string]string{"kept": "", "swapped": "--replace", "cleaned": ""} {
 				o.write(fmt.Sprintf("%s/day=2024-03-0%d/stock.csv", table, date), numbers(1, 100+date))
-				load := fmt.Sprintf("load %s ./%[1]s/day=2024-03-0%d %s", table, date, flags)
-				if date == 2 && flags == "" { // only then does it look like a file that was copied to the wrong day
-					o.says(load, "as a daily snapshot's are: add --append")
-					load += "--append"
-				}
-				o.says(load, "^loaded 10. rows")
+				o.says(fmt.Sprintf("load %s ./%[1]s/day=2024-03-0%d %s", table, date, flags), "^loaded 10. rows")
 			}
 			o.Must(os.Remove(fmt.Sprintf("%s/cleaned/day=2024-03-0%d/stock.csv", o.dir, date)))
 		}

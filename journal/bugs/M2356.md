@@ -1,38 +1,57 @@
 # M2356: A copy of a file under another day counts twice if it looks just like a snapshot's second day
 
 Kind: wrong answer
-Status: fixed
+Status: a limit
 
 ## How it showed, and its cause
 
 [The review of 571efa79](review-of-571efa79.md) listed it under L9.
 A file of 100 rows is corrected in one, renamed, and loaded under the next day. A job counts 200. So it does for an unchanged copy in the second day of an attached folder. Both look like the next day of a snapshot, which [M140](M140.md) and [M143](M143.md) chose to accept.
 
-## The fix
+## What is refused
 
-A file is refused if it has nearly all of the 30 or more rows of a file in one other partition, whether it is loaded or attached, and whatever it is called (`tabledb/lookalike.go`, and `copiesAmong`).
-Two guesses went: that a name with a digit, a weekday or a month is a snapshot's, and that an attached location needs three partitions before a copy is suspect.
+A file that has nearly all of the 30 or more rows of a file in one other partition is refused if there is a second sign (`tabledb/stray.go`). That holds for loaded and attached files alike.
 
-A snapshot's second day is, byte for byte, such a copy. So it takes a declaration: `--append` on that day, `--replace` in the nightly script, or `braid attach --append` at any time.
-A load records that its rows recur, and that marks the table as one of snapshots, at every site. So the days after the second need no flag.
-A first version marked only the file. By reading, a snapshot of which a third changes daily would then have been refused every few weeks, whenever its sample of eight rows missed a likeness and then found one.
+- **The days before it.** A series is the partitions that differ only in their time, such as the days of one country. If the file's series has a third partition of many rows, and the repeated rows were never seen in another, the table is no snapshot. The name then does not matter.
+- **Its name.** It is in the series of the other file, under another name that has no digit, weekday, month or value of its partition, such as `mended.csv`.
 
-No existing table stops. Its loaded files do not say that their rows were new, and only a copy of one that does is refused. Its attachment lacks `DoubtsCopies`, which leaves it the old rule for equal bytes.
+Where partitions have no time, as with countries or shops, only the very same bytes are a sign.
+
+| The file | c29452b6 | a97ca6ca | Now |
+|---|---|---|---|
+| A snapshot's second day, or a second country's like list | Counts | **Refused** | Counts |
+| An unchanged second day of an attached snapshot of three countries | **Refused** | **Refused** | Counts |
+| `france.csv` after a like `germany.csv`, each in its country | **Refused** | **Refused** | Counts |
+| A changed copy under any name, from the third day on | **Counts twice** | Refused | Refused |
+| A changed copy named `mended.csv`, attached | **Counts twice** | Refused | Refused |
+| A copy on the second day, named as a snapshot would be | **Counts twice** | Refused | **Counts twice** |
+| A changed copy in another partition without a time | Refused only if oddly named | Refused | **Counts twice** |
+
+## Why the rest cannot be mended
+
+The attached half of the reproduction and the story `secondDayOfASnapshot` give braid the same folders, names and bytes. The right count is 100 in one and 200 in the other. No rule over its input can give both.
+
+| What else braid could look at | Why it shows nothing |
+|---|---|
+| Earlier partitions | There is just one, and it is the original in both cases |
+| The file's time | `cp` and an upload give a copy a new time, as an export has. `rsync` and `cp -p` keep the old one, also for a list that did not change and is rightly filed under each day |
+| Dates in the rows | Those of a stray copy all lie before its day. So do the `updated_at` values of a snapshot in which nothing changed |
+| How many rows changed | One corrected row is also one changed price |
+
+The same holds for a second country, whose list may rightly be the first one's with a few other prices.
+
+So one of the two must lose. a97ca6ca refused both, and asked for `--append` once. That stopped the second night of every new table of snapshots, and [M2744](M2744.md) came back; its tests were changed to expect that.
+The snapshot is plain use and the copy is a mistake that must fall on one day in a table's life, so the snapshot now wins. Asking at the first load would stop every table, and skipping the file would lose a snapshot's day.
+
+A copy that passes marks a loaded table as one of snapshots, so later copies pass too, until that load is dropped.
+A file that has under 30 rows, or of which over a quarter has changed, is taken for a new one. The days before it are no sign for a copy of a file that was loaded or attached before disk format 15, unless an attached one has the same bytes.
 
 ## What it cost
 
-A new table of daily snapshots stops once, on its second night, unless its script or its attachment has the flag from the start. The refusal names the flag, and jobs wait meanwhile.
-That is why the rule was first rejected. It was taken in the end because the other choice is a wrong count in silence, and not only on the second day: a loaded copy under its original's name passed on any day.
+A snapshot that changes wholly on its second day, and hardly at all on its third, needs `--append` once. No stored record changed.
 
-| Other rule | Why not |
-|---|---|
-| Refuse only once the table has shown that its rows do not recur | No sound night stops, but the copy still counts twice on the second day |
-| Ask for the declaration at the first load | Every table would need it, so no ordinary first load would work |
-| Skip the copy | A snapshot's second day would be missing, which is as wrong |
+## The tests
 
-A file that has under 30 rows, or of which over a quarter has changed, is still taken for a new one. So is a changed copy of a file that was loaded before the upgrade, even under a name that was refused until then.
-
-## The test
-
-`check/bugs/M2356_copy_under_another_day_counts_twice.py`, `TestALoadedFileIsKnownAgain` in `internal/run/load` and the story `secondDayOfASnapshot` in `internal/run/attach` show the bug without the fix.
-`TestADailySnapshotNeedsAFlagOnlyOnItsSecondDay` has the sound nights.
+`check/bugs/M2356_copy_under_another_day_counts_twice.py` is unchanged. It demands the refusal of its renamed copy, and shows the limit on its attached table.
+`TestACopyIsRefusedUnderAnyNameOnceTwoDaysHaveDiffered` in `internal/run/load` and the story `changedCopies` in `internal/run/attach` have the refusals.
+`TestSoundPartitionsWithLikeRowsNeedNoFlag`, `secondDayOfASnapshot` and `secondDayOfManyCountries` have the sound nights.

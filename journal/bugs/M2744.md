@@ -23,7 +23,8 @@ docs/reloading.md says that daily snapshots need no flag.
 
 `isNamedInSeries` also exempts a name that has a weekday, a month or a word of its partition's values.
 
-[M2356](M2356.md) has since removed that guess. Names no longer matter: a new table's second such file needs `--append` once, and later ones need no flag.
+It came back at a97ca6ca, whose fix of [M2356](M2356.md) refused every such second file, and the reproduction was changed to expect that.
+The reproduction is now as it was, and a refusal again takes a second sign. In partitions that have no time, such as countries, a name is no sign at all.
 
 ## What it cost, and what is left
 

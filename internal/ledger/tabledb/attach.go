@@ -31,7 +31,7 @@ type Attachment struct {
 	Text textfile.Options `cbor:"Text,omitzero"`
 	// Append says that its files hold new rows even where the table has their bytes.
 	Append bool `cbor:"Append,omitempty"`
-	// DoubtsCopies is unset in one from before disk format 15, whose snapshots had no need of Append. See copiesAmong.
+	// DoubtsCopies is unset in one from before disk format 15, in which only equal bytes make a copy. See copiesAmong.
 	DoubtsCopies bool `cbor:"440,keyasint,omitempty"`
 	// Format is set if the location is an Iceberg or Delta table, and Snapshot then once it has been listed.
 	Format   string    `cbor:"Format,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"braid/internal/base/fileformat"
 	"braid/internal/base/partition"
@@ -195,20 +196,15 @@ func originalsAmong(rewritten []Source, overwritten map[piece.ID]bool, own *Load
 	}
 }
 
-// habitFrom is how many partitions show that the files of an attachment without DoubtsCopies do not usually come again.
-const habitFrom = 3
-
 // copiesAmong gives the search for the one file that a later one is a copy of, in another partition. Where
 // files come again day after day, that one resembles its own forerunners, and so it is not found.
 func copiesAmong(old []*loadedFile, at Attachment) func(Source) (_ *loadedFile, how string) {
-	index, partitions := indexRows(old, at.Site), map[string]bool{}
-	for _, f := range old {
-		partitions[f.Partition] = true
-	}
+	rows, earlier := indexRows(old, at.Site), sync.OnceValue(func() seriesIndex { return seriesAmong(old) })
 	return func(s Source) (*loadedFile, string) {
-		switch f := index.lookalike(s); {
-		case f == nil || !s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint) || index.recurs(f.Source):
-		case f.content() == s.content() && (at.DoubtsCopies || len(partitions) >= habitFrom):
+		switch f := rows.lookalike(s); {
+		case f == nil || rows.recurs(f.Source):
+		case !earlier().showsCopy(s, f, rows) && !(at.DoubtsCopies && s.isRenamedCopyOf(f.Source)):
+		case f.content() == s.content():
 			return f, sameBytes
 		case at.DoubtsCopies:
 			return f, "has nearly all the rows of"

@@ -1,7 +1,7 @@
 package tabledb
 
-// This file finds a file that was changed and put in another partition. A daily snapshot also has nearly yesterday's rows, and
-// on its second day nothing tells it from such a copy. So that day needs a flag, and the later ones do not (journal/bugs/M2356.md).
+// This file finds a file that was changed and put in another partition. Its rows alone prove nothing, since a daily
+// snapshot has nearly yesterday's rows every night. So a refusal takes a second sign; see stray.go.
 
 import (
 	"fmt"
@@ -108,7 +108,13 @@ func (c *comparison) lookalikes(t Table, sources []Source) (found []Lookalike, e
 	for _, f := range c.replacing {
 		hasRows[f.Partition] = hasRows[f.Partition] || !f.Fingerprint.Empty
 	}
-	holdsSnapshots := sync.OnceValue(func() bool { return slices.ContainsFunc(t.Loads, func(load Load) bool { return load.Recurs }) })
+	holdsSnapshots := sync.OnceValue(func() bool {
+		return slices.ContainsFunc(t.Loads, func(load Load) bool { return load.Recurs })
+	})
+	earlier := sync.OnceValue(func() seriesIndex { return seriesLoadedAt(c.site, t.Loads) })
+	breaksHabit := func(s Source, f *loadedFile) bool {
+		return len(c.Replace) == 0 && f.Fingerprint.Novel && !holdsSnapshots() && earlier().showsCopy(s, f, staying)
+	}
 	for i, s := range sources {
 		if own := &sources[i].Fingerprint; s.Partition != "" && own.hasManyRows() {
 			own.Recurs = staying.recurs(s)
@@ -118,8 +124,11 @@ func (c *comparison) lookalikes(t Table, sources []Source) (found []Lookalike, e
 		case f == nil || c.Append || len(going.like(s)) > 0:
 		case len(c.Replace) > 0 && (hasRows[s.Partition] || !f.load.Replacing):
 			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "and with nothing that it would replace"))
-		case len(c.Replace) == 0 && f.Fingerprint.Novel && s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint) && !holdsSnapshots():
-			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "and has few others"))
+		case breaksHabit(s, f):
+			const sign = "although the rows of earlier partitions never came again"
+			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, sign))
+		case s.isRenamedCopyOf(f.Source):
+			return nil, fmt.Errorf("%w: %s", core.ErrInvalid, c.misplaced(s, f, "under another name"))
 		case f.offered == nil && f.Fingerprint.Name == s.Fingerprint.Name:
 			found = append(found, Lookalike{Source: s.ID, Of: f.Source, Refusal: c.misplaced(s, f, "which has gone from its folder")})
 		}
@@ -136,5 +145,5 @@ func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {
 	return fmt.Sprintf("%s has rows in common with %s, %s.\n"+
 		"  If it corrects that file: put it in a folder %s with the other files of that partition, and load that with --replace.\n"+
 		"  If that file was in the wrong partition: first `%s`, which drops all the files that this load put there; load those again that did belong.\n"+
-		"  If its rows are new, as a daily snapshot's are: add --append. The days after it then need no flag.", s.Path, f.describe(), sign, f.Partition, DropCommand(c.table, f.unit()))
+		"  If its rows are new, as a daily snapshot's are: add --append.", s.Path, f.describe(), sign, f.Partition, DropCommand(c.table, f.unit()))
 }

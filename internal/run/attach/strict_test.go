@@ -194,10 +194,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 		w.refused("c", "(?s)"+key+" "+c.how+" s3://logs/"+day+"hour=5/.*move one of them away.*--append", "sql", "FROM t")
 		w.s3.Remove(t, key)
 	}
-	w.write(day+"hour=6/a.csv", text(1, 100))
-	w.refused("c", "hour=6/a.csv has the same bytes as .*hour=5/", "sql", "FROM t")
-	w.write(day+"hour=5/a.csv", text(1001, 1100))
-	w.write(day+"hour=5/equal.csv", text(2001, 2100))
+	w.write(day+"hour=6/a.csv", text(1, 100)) // its rows differ by their hour
 	count("300")
 
 	w.write(day+"hour=6/a.jsonl", `{"n": 1}`)
@@ -231,7 +228,8 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
-	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot, w.copyOverAnotherFile, w.fileIsCutInItsLastValue} {
+	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay, w.copyOnTheThirdDay, w.secondDayOfASnapshot,
+		w.secondDayOfManyCountries, w.changedCopies, w.copyOverAnotherFile, w.fileIsCutInItsLastValue} {
 		story(text)
 	}
 }
@@ -273,22 +271,47 @@ func (w *world) copyOverAnotherFile(text func(from, to int) string) {
 	}
 }
 
-// Nothing tells it from a stray copy, so its location needs --append, beforehand or then.
+// Neither two countries nor a day without rows show that a location's files differ from day to day.
 func (w *world) secondDayOfASnapshot(text func(from, to int) string) {
 	w.write("prices/day=2024-03-01/country=de/x.csv", text(1, 100))
 	w.write("prices/day=2024-03-01/country=fr/x.csv", text(1001, 1100))
 	w.write("staff/day=2024-02-29/x.csv", text(1, 0))
 	w.write("staff/day=2024-03-01/x.csv", text(1, 100))
-	w.Do("a", "attach", "prices", "s3://logs/prices", "--append")
+	w.Do("a", "attach", "prices", "s3://logs/prices")
 	w.Do("a", "attach", "staff", "s3://logs/staff")
 	w.write("prices/day=2024-03-02/country=de/x.csv", text(1, 100))
 	w.write("prices/day=2024-03-02/country=fr/x.csv", text(1001, 1100))
-	w.write("staff/day=2024-03-02/x.csv", text(1, 101))
-	w.refused("c", "day=2024-03-02/x.csv has nearly all the rows of .*day=2024-03-01/x.csv", "sql", "SELECT count(*) FROM staff")
-	w.Do("a", "attach", "staff", "s3://logs/staff", "--append")
-	if got := w.Do("c", "sql", "SELECT (SELECT count(*) FROM prices) AS prices, count(*) AS staff FROM staff"); got != "prices,staff\n400,201\n" {
+	w.write("staff/day=2024-03-02/x.csv", text(1, 100))
+	if got := w.Do("c", "sql", "SELECT (SELECT count(*) FROM prices) AS prices, count(*) AS staff FROM staff"); got != "prices,staff\n400,200\n" {
 		w.t.Errorf("the counts are %q", got)
 	}
+}
+
+func (w *world) secondDayOfManyCountries(text func(from, to int) string) {
+	write := func(day int) {
+		for n, country := range []string{"de", "fr", "it", "pl"} {
+			w.write(fmt.Sprintf("lists/day=2024-03-0%d/country=%s/x.csv", day, country), text(1000*n+1, 1000*n+100))
+		}
+	}
+	write(1)
+	w.Do("a", "attach", "lists", "s3://logs/lists")
+	write(2)
+	if got := w.Do("c", "sql", "SELECT count(*) AS n FROM lists"); got != "n\n800\n" {
+		w.t.Errorf("the count is %q", got)
+	}
+}
+
+func (w *world) changedCopies(text func(from, to int) string) {
+	const refusal, sql = "has nearly all the rows of .*day=2024-03-01/x.csv", "SELECT count(*) FROM strays"
+	w.write("strays/day=2024-03-01/x.csv", text(1, 100))
+	w.Do("a", "attach", "strays", "s3://logs/strays")
+	w.write("strays/day=2024-03-02/mended.csv", text(1, 101))
+	w.refused("c", "mended.csv "+refusal, "sql", sql)
+	w.s3.Remove(w.t, "strays/day=2024-03-02/mended.csv")
+	w.write("strays/day=2024-03-02/x.csv", text(1001, 1100))
+	w.Do("c", "sql", sql)
+	w.write("strays/day=2024-03-03/x.csv", text(1, 101))
+	w.refused("c", "day=2024-03-03/x.csv "+refusal, "sql", sql)
 }
 
 func (w *world) fileIsCutInItsLastValue(func(from, to int) string) {

@@ -45,17 +45,49 @@ func TestALoadedFileIsKnownAgain(t *testing.T) {
 
 	spec = load.Spec{Table: "stray"}
 	s.wantLoad(spec, s.write(t.TempDir(), "day=1/scans.csv", numbered(0, 100)), 100, "")
-	for _, name := range []string{"mended.csv", "scans.csv", "scans-2.csv"} {
-		s.wantLoad(spec, s.write(t.TempDir(), "day=2/"+name, numbered(1, 100)), 0, "has few others")
+	s.wantLoad(spec, s.write(t.TempDir(), "day=2/mended.csv", numbered(1, 100)), 0, "under another name")
+	s.wantLoad(spec, s.write(t.TempDir(), "day=2/scans-2.csv", numbered(1, 100)), 100, "")
+}
+
+func TestACopyIsRefusedUnderAnyNameOnceTwoDaysHaveDiffered(t *testing.T) {
+	s := startSite(t, 1)
+	for n, folder := range []string{"day=2027-01-0%d", "dt=2027010%d", "year=2027/month=1/day=%d", "hour=%d/port=rome"} {
+		spec := load.Spec{Table: fmt.Sprint("t", n)}
+		write := func(day int, name string, first int) string {
+			return s.write(t.TempDir(), fmt.Sprintf(folder, day)+"/"+name, numbered(first, 100))
+		}
+		s.wantLoad(spec, write(1, "scans.csv", 0), 100, "")
+		s.wantLoad(spec, write(2, "scans.csv", 1000), 100, "")
+		for _, name := range []string{"mended.csv", "scans.csv", "scans-2.csv"} {
+			s.wantLoad(spec, write(3, name, 1), 0, "never came again")
+			s.wantLoad(spec, write(3, name, 1001), 0, "never came again")
+		}
 	}
 }
 
-func TestADailySnapshotNeedsAFlagOnlyOnItsSecondDay(t *testing.T) {
+func TestSoundPartitionsWithLikeRowsNeedNoFlag(t *testing.T) {
 	s := startSite(t, 1)
-	for day, first := range []int{0, 1, 2, 500, 501} { // the last day resembles only the one before it
-		dir := s.write(t.TempDir(), fmt.Sprintf("day=%d/staff.csv", day), numbered(first, 100))
-		s.wantLoad(load.Spec{Table: "told", Append: day == 1}, dir, 100, "")
-		s.wantLoad(load.Spec{Table: "replaced", Replace: true}, dir, 100, "")
+	type file struct {
+		path  string
+		first int
+	}
+	for table, files := range map[string][]file{
+		// The last day resembles only the one before it.
+		"staff":  {{"day=1/a.csv", 0}, {"day=2/a.csv", 1}, {"day=3/a.csv", 2}, {"day=4/a.csv", 500}, {"day=5/a.csv", 501}},
+		"prices": {{"country=de/germany.csv", 0}, {"country=jp/japan.csv", 1000}, {"country=fr/france.csv", 1}},
+		"shops":  {{"shop=1/a.csv", 0}, {"shop=2/a.csv", 1000}, {"shop=3/a.csv", 1}},
+		"both": {
+			{"day=1/country=de/a.csv", 0}, {"day=1/country=fr/a.csv", 1000}, {"day=1/country=it/a.csv", 2000},
+			{"day=2/country=de/a.csv", 1}, {"day=2/country=fr/a.csv", 1001}, {"day=2/country=it/a.csv", 2001},
+		},
+	} {
+		for _, f := range files {
+			dir := s.write(t.TempDir(), f.path, numbered(f.first, 100))
+			s.wantLoad(load.Spec{Table: table}, dir, 100, "")
+			if table == "staff" {
+				s.wantLoad(load.Spec{Table: "replaced", Replace: true}, dir, 100, "")
+			}
+		}
 	}
 }
 

@@ -1,0 +1,11 @@
+# Tests that got their old demands back
+
+## After the fix of M2356
+
+| Test | Change |
+|---|---|
+| M2744's reproduction | It is the file of c29452b6 again |
+| `secondDayOfASnapshot`, the second hour in `TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained`, the end of `TestALoadedFileIsKnownAgain`, and "a daily snapshot, which is no mistake" | They are as before c726199d and 54a2d0c9: the second partition counts with no flag |
+| The refusal under three names, in `TestALoadedFileIsKnownAgain` | **Narrower.** It is demanded on the third day and not the second, in `TestACopyIsRefusedUnderAnyNameOnceTwoDaysHaveDiffered`. [M2356](../bugs/M2356.md) argues why, and is now a limit |
+| `TestADailySnapshotNeedsAFlagOnlyOnItsSecondDay` | Its days are the table `staff` of `TestSoundPartitionsWithLikeRowsNeedNoFlag`, without the flag |
+| "a file that is moved to another day and changed" | Unchanged, since its third day is refused before braid looks for the old file. A new case whose first day is small demands the old message, "has gone from its folder" |
