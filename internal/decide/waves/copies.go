@@ -35,6 +35,9 @@ type Copying struct {
 	Room int64
 	// Dark sites cannot send their units.
 	Dark []piece.Site
+	// Lost has the units whose slices have lost a home, until they have been copied again. They do not wait for users' jobs,
+	// each of which would otherwise send their rows anew.
+	Lost map[piece.Unit]bool
 	// BusySince says since when users' jobs have been running. It gives the zero time if none is.
 	BusySince func() time.Time
 }
@@ -68,10 +71,18 @@ func (c Copying) Plan(now time.Time) (out CopyPlan) {
 		return taken[u.Unit] || kept[u.Unit] < 0 || !willBeRead || slices.Contains(c.Dark, u.Site)
 	})
 	yields := func() bool { return c.Days > 0 && loading.isDusk(open, now) || Yields(c.Units, c.BusySince(), now) }
-	if out.Gap = loading.gap; running < mostCopying && loading.isDue(open, now) && !yields() {
-		waves := loading.cut(open, end)
+	lost := slices.DeleteFunc(slices.Clone(open), func(u Unit) bool { return !c.Lost[u.Unit] })
+	begin := func(units []Unit) {
+		waves := loading.cut(units, end)
 		out.Begin = waves[:min(len(waves), mostCopying-running)]
-	} else if i := c.toRemake(out.Drop); i >= 0 && running == 0 && !yields() {
+	}
+	if out.Gap = loading.gap; running < mostCopying && loading.isDue(open, now) && !yields() {
+		begin(open)
+	} else if running < mostCopying && len(lost) > 0 {
+		begin(lost)
+	} else if i := c.toRemake(out.Drop, c.isLost); i >= 0 && running == 0 {
+		out.Drop = append(out.Drop, i)
+	} else if i := c.toRemake(out.Drop, isAstray); i >= 0 && running == 0 && !yields() {
 		out.Drop = append(out.Drop, i)
 	}
 	return out
@@ -122,10 +133,16 @@ func (c Copying) kept(end int64, now time.Time) worth {
 	return kept
 }
 
-// toRemake finds the newest slice that is astray and whose rows can be sent again, or gives -1.
+func isAstray(s Slice) bool { return s.Astray }
+
+func (c Copying) isLost(s Slice) bool {
+	return s.Astray && slices.ContainsFunc(s.Units, func(u piece.Unit) bool { return c.Lost[u] })
+}
+
+// toRemake finds the newest slice that needs it and whose rows can be sent again, or gives -1.
 // They are made again one at a time, since a slice that is astray still serves better than none.
-func (c Copying) toRemake(dropped []int) int {
-	if !slices.ContainsFunc(c.Have, func(s Slice) bool { return s.Astray }) {
+func (c Copying) toRemake(dropped []int, needsIt func(Slice) bool) int {
+	if !slices.ContainsFunc(c.Have, needsIt) {
 		return -1
 	}
 	stuck := map[piece.Unit]bool{}
@@ -133,7 +150,7 @@ func (c Copying) toRemake(dropped []int) int {
 		stuck[u.Unit] = slices.Contains(c.Dark, u.Site)
 	}
 	for i, s := range slices.Backward(c.Have) {
-		if s.Astray && !slices.Contains(dropped, i) && !slices.ContainsFunc(s.Units, func(u piece.Unit) bool { return stuck[u] }) {
+		if needsIt(s) && !slices.Contains(dropped, i) && !slices.ContainsFunc(s.Units, func(u piece.Unit) bool { return stuck[u] }) {
 			return i
 		}
 	}

@@ -259,3 +259,23 @@ func TestSlicesThatAreAstrayAreMadeAgainOneAtATime(t *testing.T) {
 		t.Errorf("it holds %d bytes in %v", w.held(t), w.Have)
 	}
 }
+
+func TestOnlyALostSliceIsMadeAgainBesideUsersJobs(t *testing.T) {
+	w := newCopyWorld()
+	w.loadHours(0, 6)
+	w.Lost = map[piece.Unit]bool{}
+	var lostBytes int64
+	for i := range w.Have[:3] {
+		w.Have[i].Astray = true
+	}
+	for _, u := range slices.Concat(w.Have[0].Units, w.Have[1].Units) {
+		w.Lost[u], lostBytes = true, lostBytes+1<<20
+	}
+	w.load(copySites[0], hours(6, 7), 1<<20)
+	w.busySince, w.sent = w.now, 0
+	w.pass(10 * time.Minute)
+	astray := slices.DeleteFunc(slices.Clone(w.Have), func(s Slice) bool { return !s.Astray })
+	if w.sent != lostBytes || w.held(t) != 18<<20 || len(astray) != 1 {
+		t.Errorf("it sent %d bytes for %d that were lost, and holds %d in %v", w.sent, lostBytes, w.held(t), w.Have)
+	}
+}

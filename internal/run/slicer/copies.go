@@ -28,6 +28,8 @@ type copier struct {
 	*round
 	policy keep.Policy
 	keys   keep.Keys
+	// wasLost is what the last round knew of lost units.
+	wasLost map[piece.ID]map[piece.Unit]bool
 }
 
 // A wantedCopy is one that should exist, with the table's present columns.
@@ -59,6 +61,7 @@ func (r *round) tendCopies(ctx context.Context, policy keep.Policy, have []ledge
 	if err != nil {
 		return nil, err
 	}
+	c.wasLost, r.lost = r.lost, map[piece.ID]map[piece.Unit]bool{}
 	for _, w := range wanted {
 		w.series = tabledb.Except(have, func(s ledger.Series) bool { return !w.isHeldBy(s) })
 	}
@@ -124,6 +127,7 @@ func (c *copier) tendCopy(ctx context.Context, w *wantedCopy) (*chore, error) {
 		Units: w.table.unitsBy(use.Clock), Began: series.Registered, Days: use.Days(w.key().Column), Pinned: use.Version,
 		Room: series.Room.Bytes, Dark: tabledb.Except(c.Mesh.Sites(), c.isInReach), BusySince: c.busySince,
 	}
+	copying.Lost = c.lostUnits(w, copying.Units)
 	var attempts []piece.Owner
 	for _, holder := range w.series {
 		for _, slice := range tabledb.Except(c.slices[holder.Recipe], func(s ledger.Slice) bool { return !s.Live() }) {
@@ -142,11 +146,7 @@ func (c *copier) tendCopy(ctx context.Context, w *wantedCopy) (*chore, error) {
 
 // isAstray reports whether a slice lies at another family's homes, has lost one of its own, or lacks a column that may now be copied.
 func (c *copier) isAstray(w *wantedCopy, holder ledger.Series, slice ledger.Slice) bool {
-	// A site that only this lead cannot reach would be chosen again, so a slice is made again once for each absence.
-	isLost := func(site piece.Site) bool {
-		return c.away.length(site, c.now) >= c.policy.DarkSite && slice.Job.Now.Before(c.away[site])
-	}
-	if holder.Family != w.family || slice.Job.Now.Before(holder.Moved) || slices.ContainsFunc(slice.Job.Output.Sites, isLost) {
+	if holder.Family != w.family || slice.Job.Now.Before(holder.Moved) || c.hasLostAHome(slice) {
 		return true
 	} else if holder.Recipe == w.recipe.ID {
 		return false
@@ -154,6 +154,35 @@ func (c *copier) isAstray(w *wantedCopy, holder ledger.Series, slice ledger.Slic
 	then := w.table.Shapes.At(min(slice.Job.Pin[0].Version, w.table.Version))
 	_, why := slicing.CopiedBy(*holder.Copy, then, w.table.Columns).StoredFor(w.recipe.Stage.Sides[0].Scan)
 	return why != ""
+}
+
+func (c *copier) hasLostAHome(slice ledger.Slice) bool {
+	// A site that only this lead cannot reach would be chosen again, so a slice is made again once for each absence.
+	return slices.ContainsFunc(slice.Job.Output.Sites, func(site piece.Site) bool {
+		return c.away.length(site, c.now) >= c.policy.DarkSite && slice.Job.Now.Before(c.away[site])
+	})
+}
+
+// lostUnits gives the value of waves.Copying.Lost. It remembers them, since a slice is dropped before it is made again.
+func (c *copier) lostUnits(w *wantedCopy, units []waves.Unit) map[piece.Unit]bool {
+	lost := map[piece.Unit]bool{}
+	for _, u := range units {
+		if c.wasLost[w.recipe.ID][u.Unit] {
+			lost[u.Unit] = true
+		}
+	}
+	for _, holder := range w.series {
+		for _, slice := range tabledb.Except(c.slices[holder.Recipe], func(s ledger.Slice) bool { return !s.Published() }) {
+			isLost := c.hasLostAHome(slice)
+			for _, u := range slice.Units {
+				if delete(lost, u); isLost {
+					lost[u] = true
+				}
+			}
+		}
+	}
+	c.lost[w.recipe.ID] = lost
+	return lost
 }
 
 // register names no user, since a copy belongs to its table.

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"braid/internal/base/crash"
 	"braid/internal/base/piece"
@@ -59,7 +58,6 @@ func (c cluster) awaitCopied(sql string, sides int) {
 		if text := c.Do("b", "explain", sql); strings.Count(text, "reads the copy of") != sides || strings.Contains(text, "the rest") {
 			return fmt.Errorf("not all is copied:\n%s", text)
 		} else if share := c.covered(c.Submit("b", sql)); share != 1 { // a slice may be astray, and about to be made again
-			time.Sleep(5 * time.Second) // That waits for a pause in users' jobs, which these tries would never leave.
 			return fmt.Errorf("copies had %v of the job's input", share)
 		}
 		return nil
@@ -126,6 +124,12 @@ func TestACopySurvivesFaults(t *testing.T) {
 	c.awaitCopied(window(1, 1), 1)
 	c.Fault("kill: e")
 	c.Check(c.Submit("c", window(1, 1)))
+	labtest.Eventually(t, func() error { // Jobs go on even while a lost slice has been dropped and not yet made again.
+		if share := c.covered(c.Submit("b", window(1, 1))); share != 1 {
+			return fmt.Errorf("copies had %v of the job's input", share)
+		}
+		return nil
+	})
 	c.awaitCopied(window(1, 1), 1)
 }
 

@@ -36,7 +36,8 @@ type tender struct {
 	*Slicer
 	spell waves.Spell
 	away  absences
-	turns map[piece.ID]turns // by family
+	turns map[piece.ID]turns               // by family
+	lost  map[piece.ID]map[piece.Unit]bool // by recipe; see lostUnits
 }
 
 // A round is one look at all the series.
