@@ -122,8 +122,7 @@ func TestAMergedTableStaysDivided(t *testing.T) {
 
 func TestAStagingTableIsMadeAtTheHomesOfItsInput(t *testing.T) {
 	t.Parallel()
-	// Parts are packed only on links of under 4 MiB/s for each slot, and a first, short transfer can measure over twice a link's rate.
-	c := &chain{copied: copied{labtest.StartShaped(t, labtest.Sites(3, 1), 5, 10), t}}
+	c := &chain{copied: copied{labtest.StartShaped(t, labtest.Sites(3, 1), 20, 10), t}}
 	c.Do("a", "declare", "scans", "--copy-by", "parcel")
 	c.loadDay("scans", 1, scans)
 	c.awaitCopy("scans", "parcel")

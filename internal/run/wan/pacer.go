@@ -20,6 +20,9 @@ const (
 	leastRampStep = 60 * time.Millisecond // or a near link would overshoot before a sample is in
 	hiccup        = 16 * time.Millisecond
 	leastDip      = 150 * time.Millisecond
+	// A shaper lets a burst through at once, so a sample of a few milliseconds can show twice a link's rate. That does for
+	// pacing, which soon corrects it. Jobs are told only a rate that the link has kept up for this long (journal/bugs/M7451.md).
+	leastProof = 100 * time.Millisecond
 	// When the queue runs dry, the pace goes this much over the rate, and twice as
 	// much with each further round trip.
 	firstStep = 0.05
@@ -48,6 +51,7 @@ type pacer struct {
 
 	rate       float64 // the best guess, even while it is not known
 	known      bool
+	sustained  float64 // the best flow over a stretch of leastProof
 	measuredAt stamp
 	pace       float64
 	dryFor     time.Duration // spent sending without meeting a queue
@@ -81,6 +85,7 @@ func (p *pacer) restart(now stamp, roundTrip time.Duration) {
 func (p *pacer) seed(now stamp, rate float64, age time.Duration) {
 	if rate > 0 && (!p.known || now-age > p.measuredAt) {
 		p.rate, p.pace, p.known, p.measuredAt = rate, rate, true, now-age
+		p.sustained = max(p.sustained, rate)
 	}
 }
 
@@ -109,10 +114,11 @@ func (p *pacer) hear(now stamp, r report) {
 	if !p.path.hear(now, r) {
 		return
 	}
-	s, ok := p.path.sample(max(p.roundTrip()/3, p.tick()*3/2, 3*p.target()))
+	s, ok := p.path.sample(p.sampleLength())
 	if !ok {
 		return
 	}
+	p.sustain(s)
 	// A dip is believed only once it has lasted a round trip.
 	if long, ok := p.path.sample(max(p.lag(), leastDip)); ok && p.known && s.flow < 0.85*p.rate {
 		s.flow = max(s.flow, min(long.flow, p.rate))
@@ -127,6 +133,20 @@ func (p *pacer) hear(now stamp, r report) {
 	}
 	p.pace = max(leastRate, min(p.rate*p.gain(), smooth))
 }
+
+// sustain takes the latest sample, which stands in for a longer one where reports come so fast that the history has none.
+func (p *pacer) sustain(s sample) {
+	if long, ok := p.path.sample(max(leastProof, p.sampleLength())); ok {
+		p.sustained = max(p.sustained, long.flow)
+	} else if len(p.path.history) > maxHistory {
+		p.sustained = max(p.sustained, s.flow)
+	}
+}
+
+func (p *pacer) sampleLength() time.Duration { return max(p.roundTrip()/3, p.tick()*3/2, 3*p.target()) }
+
+// provenRate is as much of the rate as the link has kept up.
+func (p *pacer) provenRate() float64 { return min(p.rate, max(p.sustained, leastRate)) }
 
 func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 	weight := min(1, float64(elapsed)/float64(p.lag()))
@@ -158,14 +178,15 @@ func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 	default:
 		p.rate = max(p.rate, proven)
 	}
-	if p.probeWanted && proven >= p.enough {
+	if p.probeWanted && min(proven, p.sustained) >= p.enough {
 		p.probeWanted, p.sufficed = false, true
 	}
 }
 
 func (p *pacer) measure(now stamp, flow, weight float64) {
 	p.rate = max(leastRate, p.rate+(flow-p.rate)*weight)
-	p.known, p.measuredAt, p.probeWanted = true, now, false
+	p.known, p.measuredAt = true, now
+	p.probeWanted = p.probeWanted && p.provenRate() < 0.9*p.rate
 }
 
 // gain is the pace as a multiple of the rate.
@@ -315,7 +336,7 @@ func (p *pacer) ping(now stamp) ping {
 func (p *pacer) stats(now stamp) LinkStats {
 	stats := LinkStats{RTT: p.path.trip.value(), Delivered: p.earlier + p.path.latest.Received}
 	if p.known || p.sufficed {
-		stats.Rate, stats.AtLeast, stats.Age = p.rate, !p.known, now-p.measuredAt
+		stats.Rate, stats.AtLeast, stats.Age = p.provenRate(), !p.known || p.provenRate() < p.rate/2, now-p.measuredAt
 	}
 	if p.inFlight() > 0 {
 		stats.Flow, stats.Full = p.last.flow, p.last.busy && p.known && stats.Age < 2*p.lag()

@@ -14,6 +14,8 @@ type model struct {
 	rate    float64
 	freeAt  stamp // when the queue will have drained
 	senders []*modelSender
+	// bucket is how much unused time the link makes up for, as a shaper does.
+	bucket time.Duration
 }
 
 type modelSender struct {
@@ -80,7 +82,7 @@ func (m *model) step(s *modelSender) {
 		s.spend(m.now, weight)
 		s.backlog = max(0, s.backlog-float64(weight))
 		s.arrived += int64(weight)
-		m.freeAt = max(m.now, m.freeAt) + timeFor(float64(weight), m.rate)
+		m.freeAt = max(m.now-m.bucket, m.freeAt) + timeFor(float64(weight), m.rate)
 	}
 }
 
@@ -308,5 +310,31 @@ func TestAnOverestimateOfArrivalsDoesNotHideLaterOnes(t *testing.T) {
 	m.requireRate(t, m.rate)
 	if s.inFlight() != 0 {
 		t.Errorf("%d bytes are in flight on an idle link", s.inFlight())
+	}
+}
+
+func TestAShapersBurstIsNotTakenForTheRate(t *testing.T) {
+	for _, mbps := range []float64{10, 20, 50, 200} {
+		for _, rtt := range []time.Duration{2, 10, 40} {
+			m := newModel(mbps, rtt*time.Millisecond)
+			m.bucket = 15 * time.Millisecond
+			s, highest := m.senders[0], 0.0
+			for m.now < 2*time.Second { // a transfer may end at any of these moments
+				m.run(time.Millisecond)
+				highest = max(highest, s.stats(m.now).Rate)
+			}
+			if highest > 1.2*m.rate {
+				t.Errorf("%g Mbps at %d ms were taken for %.2f times as much", mbps, rtt, highest/m.rate)
+			}
+			m.requireRate(t, m.rate)
+
+			m = newModel(mbps, rtt*time.Millisecond)
+			m.bucket, m.senders[0].offers = 15*time.Millisecond, 0
+			m.senders[0].probe(m.now, math.Inf(1))
+			m.run(5 * time.Second)
+			if got := m.senders[0].stats(m.now); got.AtLeast || math.Abs(got.Rate/m.rate-1) > 0.2 {
+				t.Errorf("a probe of %g Mbps at %d ms found %+v", mbps, rtt, got)
+			}
+		}
 	}
 }
