@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"braid/internal/kernel/duck"
@@ -9,14 +10,11 @@ import (
 
 // DuckDB keeps plain blocks, compressed ones and very large ones in three kinds of file.
 func TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery(t *testing.T) {
-	harms := map[string]func(path string){
-		"a flipped bit": func(path string) { flip(t, path, 1000) },
-		"a zeroed page": func(path string) {
-			data, err := os.ReadFile(path)
-			check(t, err)
-			clear(data[:4096])
-			check(t, os.WriteFile(path, data, 0o600))
-		},
+	// Each block begins at a multiple of this. All are harmed, since DuckDB leaves gaps that it never reads.
+	const leastBlock, page = 32 << 10, 4 << 10
+	harms := map[string]func(first []byte){
+		"a flipped bit": func(first []byte) { first[min(1000, len(first)-1)] ^= 1 },
+		"a zeroed page": func(first []byte) { clear(first) },
 	}
 	for files, rows := range map[string]string{
 		"*DEFAULT*": "SELECT hash(range) AS h FROM range(3000000)",
@@ -33,9 +31,17 @@ func TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery(t *testing.T) {
 			check(t, err)
 			equal(t, got, want)
 			for _, path := range matches(dir + "/" + files) {
-				harm(path)
+				data, err := os.ReadFile(path)
+				check(t, err)
+				for block := range slices.Chunk(data, leastBlock) {
+					harm(block[:min(page, len(block))])
+				}
+				check(t, os.WriteFile(path, data, 0o600))
 			}
-			if _, err = db.Texts("SELECT sum(hash(h)) FROM t"); err == nil || classify(err).Class != Altered {
+			if got, err = db.Texts("SELECT sum(hash(h)) FROM t"); err == nil {
+				t.Errorf("%s in %s of %v went unnoticed", name, files, matches(dir+"/*"))
+				equal(t, got, want)
+			} else if classify(err).Class != Altered {
 				t.Errorf("%s in %s of %v gave %v", name, files, matches(dir+"/*"), err)
 			}
 			db.Close()

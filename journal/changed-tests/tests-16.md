@@ -9,3 +9,12 @@
 | The refusal under three names, in `TestALoadedFileIsKnownAgain` | **Narrower.** It is demanded on the third day and not the second, in `TestACopyIsRefusedUnderAnyNameOnceTwoDaysHaveDiffered`. [M2356](../bugs/M2356.md) argues why, and is now a limit |
 | `TestADailySnapshotNeedsAFlagOnlyOnItsSecondDay` | Its days are the table `staff` of `TestSoundPartitionsWithLikeRowsNeedNoFlag`, without the flag |
 | "a file that is moved to another day and changed" | Unchanged, since its third day is refused before braid looks for the old file. A new case whose first day is small demands the old message, "has gone from its folder" |
+
+## Others
+
+| Test | Change |
+|---|---|
+| `awaitCopied`, `TestACopySurvivesFaults` | The rest of 5 s is gone. After the last fault, jobs now follow each other until the copy is whole ([M7450](../bugs/M7450.md)) |
+| `TestAStagingTableIsMadeAtTheHomesOfItsInput` | Its links have 20 Mbps again ([M7451](../bugs/M7451.md)) |
+| The pacer's model | It can let a burst through. That is off in the older tests |
+| `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` | It harms every block and not just the first, which may be a gap. It demands the same error ([M6008](../bugs/M6008.md)) |
