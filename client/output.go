@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"connectrpc.com/connect"
@@ -48,7 +49,7 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	}
 	dir = filepath.Clean(dir)
 	if err := checkFolder(dir); err != nil {
-		return repeatSave(out, dir, err)
+		return repeatedSave{c, out, dir}.finish(ctx, err)
 	}
 	if err := durable.MakeFolder(filepath.Dir(dir), 0o777); err != nil {
 		return err
@@ -67,8 +68,22 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	return d.Close(err)
 }
 
-// repeatSave gives the refusal, unless the folder holds the output already. Then it does what a Save that was killed after its rename has left undone.
-func repeatSave(out *api.Output, dir string, refusal error) error {
+// A repeatedSave has found its folder in use.
+type repeatedSave struct {
+	client *Client
+	out    *api.Output
+	dir    string
+}
+
+// finish gives the refusal, unless the folder holds the output already. Then it does what a Save that was killed after its rename has left undone.
+func (r repeatedSave) finish(ctx context.Context, refusal error) error {
+	out, dir := r.out, r.dir
+	if entries, _ := os.ReadDir(dir); len(entries) != len(out.Parts) {
+		return refusal
+	}
+	if err := r.learnMaskedHashes(ctx); err != nil {
+		return err
+	}
 	if !holds(dir, out) {
 		return refusal
 	}
@@ -76,6 +91,27 @@ func repeatSave(out *api.Output, dir string, refusal error) error {
 		_ = d.Close(nil) // which gives back its argument
 	}
 	return SyncFile(filepath.Dir(dir))
+}
+
+// learnMaskedHashes reads each part that has deleted rows. Until then its hash is that of the stored file, which still has them.
+func (r repeatedSave) learnMaskedHashes(ctx context.Context) error {
+	if !slices.ContainsFunc(r.out.Parts, func(part *api.Part) bool { return part.Segment.GetMasked() }) {
+		return nil
+	}
+	scratch, err := os.MkdirTemp("", "braid-get-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	for _, part := range r.out.Parts {
+		if !part.Segment.GetMasked() {
+			continue
+		}
+		if err := saveMasked(ctx, r.client, part, filepath.Join(scratch, "part")); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // holds reports whether a folder has all of an output's parts, with the right bytes, and nothing else.

@@ -1,7 +1,7 @@
 # M5100: `braid get` into an earlier download's folder reports success after a DELETE, and leaves the deleted rows there.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,7 +19,11 @@ A table of 1,000 rows is fetched with `braid get t export/`. `DELETE FROM t WHER
 
 ## The fix
 
-None yet. The finder proposed this. A masked part is never "held" by its stored hash. Fetch it and compare the result, or record the table's version with the download.
+Before it compares a folder, `Save` reads each part that has deleted rows, and so learns the hash of what it would write. A folder with the earlier rows is then refused, as after an `INSERT`.
+
+## What it cost, and what is left
+
+A repeat reads those parts again.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5101: Repeating `braid get` of an unchanged table fails, if the table has ever had an UPDATE, DELETE or MERGE.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,7 +19,11 @@ The same comparison as in M5100. The folder has the masked rows, whose hash is n
 
 ## The fix
 
-None yet. The finder proposed this. As there.
+Before it compares a folder, `Save` reads each part that has deleted rows, and so learns the hash of what it would write.
+
+## What it cost, and what is left
+
+A repeat reads those parts again.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5807: A Python function that returns NumPy days for a TIMESTAMP gives every second row 1970, and the others another row's day.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,7 +21,11 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Convert a NumPy array by its own type, and then cast it safely. Normalise its unit of time first, since pyarrow is reported to misread units such as `[10s]` too.
+`runner.py` no longer asks pyarrow to convert what it would change. NumPy's times are brought to microseconds or nanoseconds, converted as they are, and cast safely.
+
+## What it cost, and what is left
+
+Nothing.
 
 ## The test
 

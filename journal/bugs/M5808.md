@@ -1,7 +1,7 @@
 # M5808: A Python function's struct has NULL in each field whose name the handler spells otherwise, even only in case.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,7 +21,11 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Match fields without regard to case, at every depth, and fail the job on a field that the declared type lacks.
+`runner.py` no longer asks pyarrow to convert what it would change. Fields are matched without regard to case at every depth, in dicts and in Arrow arrays, and one that the type lacks fails the job.
+
+## What it cost, and what is left
+
+A handler that returns extra keys now fails, and must leave them out. Python values of nested types are walked once more; lists of floats are not.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # M5809: A Python function's 0.75 becomes 0 inside a list or a struct of integers, and in a UBIGINT.
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,7 +21,11 @@ It repeated 4 times in 4.
 
 ## The fix
 
-None yet. The finder proposed this. Infer the values' own type at every depth and cast safely, so that all types follow one rule.
+`runner.py` no longer asks pyarrow to convert what it would change. A fraction in place of an integer fails the job at any depth, as does a text in place of a list. A masked matrix keeps its mask.
+
+## What it cost, and what is left
+
+Python values of nested types are walked once more. A number for a `BOOLEAN` is still true unless it is zero, as in a cast.
 
 ## The test
 

@@ -5,6 +5,7 @@ The first request with that number defines it, and each later one is an Arrow ba
 """
 
 import importlib.util
+import itertools
 import json
 import linecache
 import os
@@ -73,17 +74,74 @@ class Function:
                 given = given.combine_chunks()
             elif not isinstance(given, pa.Array):
                 given = self.as_array(given)
-            return given if given.type == self.type else given.cast(self.type)
-        except (pa.ArrowException, OverflowError) as error:
+            if given.type == self.type:
+                return given
+            spelled = spelled_as(pa, given.type, self.type)
+            return (given if spelled == given.type else given.view(spelled)).cast(self.type)
+        except (pa.ArrowException, OverflowError, ValueError, TypeError) as error:
             raise Misuse(f"returned values that do not fit its type, {self.type}: {error}") from None
 
     def as_array(self, given: Any) -> Any:
+        """Asked for a type, pyarrow cuts fractions off, misreads NumPy's units of time and passes over unknown keys. A cast refuses all that."""
         pa = self.pa
         if getattr(given, "ndim", 1) > 1:  # such as a model's embeddings, for a list type
-            given = list(given)
-        # Asked for an integer, pyarrow would cut the fraction off a float, and asked for a decimal it would refuse one. A cast does better.
-        by_cast = pa.types.is_decimal(self.type) or (pa.types.is_integer(self.type) and self.type != pa.uint64())
-        return pa.array(given, None if by_cast else self.type)
+            given = given.tolist() if hasattr(given, "mask") else list(given)
+        kind = getattr(getattr(given, "dtype", None), "kind", "O")
+        is_pandas = hasattr(given, "isna")
+        if kind == "M" and not is_pandas:  # pandas has only plain units
+            return pa.array(given if str(given.dtype) == "datetime64[ns]" else given.astype("datetime64[us]"))
+        if pa.types.is_decimal(self.type) or (pa.types.is_integer(self.type) and (kind != "O" or self.type != pa.uint64())):
+            return pa.array(given)
+        if pa.types.is_nested(self.type) or self.type == pa.uint64():
+            absent = given.isna() if is_pandas else itertools.repeat(False)
+            given = [None if is_absent else fitted(pa, value, self.type) for value, is_absent in zip(given, absent)]
+        return pa.array(given, self.type, from_pandas=is_pandas)
+
+
+def field_called(struct_type: Any, name: Any) -> Any:
+    """Finds a field as SQL does, whatever its case."""
+    for field in struct_type:
+        if field.name.lower() == str(name).lower():
+            return field
+    raise Misuse(f"returned a struct with the field {name!r}, which its type, {struct_type}, lacks")
+
+
+def fitted(pa: Any, value: Any, declared: Any) -> Any:
+    """Gives a Python value that pyarrow converts to a type without loss, or refuses it."""
+    if value is None or isinstance(value, pa.Scalar):
+        return value
+    if pa.types.is_integer(declared):
+        if hasattr(value, "__float__") and value != int(value):
+            raise Misuse(f"returned values that do not fit its type, {declared}: {value!r} has a fraction")
+    elif pa.types.is_struct(declared) and isinstance(value, dict):
+        fields = [field_called(declared, name) for name in value]
+        if len({field.name for field in fields}) < len(fields):
+            raise Misuse(f"returned a struct with two keys for one field: {list(value)}")
+        return {field.name: fitted(pa, part, field.type) for field, part in zip(fields, value.values())}
+    elif pa.types.is_struct(declared) and isinstance(value, tuple) and len(value) == len(declared):
+        return tuple(fitted(pa, part, field.type) for field, part in zip(declared, value))
+    elif pa.types.is_map(declared) and isinstance(value, (dict, list)):
+        pairs = value.items() if isinstance(value, dict) else value
+        return [(fitted(pa, key, declared.key_type), fitted(pa, item, declared.item_type)) for key, item in pairs]
+    elif hasattr(declared, "value_type"):
+        if isinstance(value, (str, bytes)):
+            raise Misuse(f"returned values that do not fit its type, {declared}: {value!r:.40} is not a list")
+        if pa.types.is_integer(declared.value_type) or pa.types.is_nested(declared.value_type):
+            return [fitted(pa, item, declared.value_type) for item in value]
+    return value
+
+
+def spelled_as(pa: Any, own: Any, declared: Any) -> Any:
+    """Gives the fields of an array's type the declared names, by which a cast matches them."""
+    if pa.types.is_struct(own) and pa.types.is_struct(declared):
+        matches = [(field, field_called(declared, field.name)) for field in own]
+        return pa.struct([field.with_name(match.name).with_type(spelled_as(pa, field.type, match.type)) for field, match in matches])
+    if pa.types.is_map(own) and pa.types.is_map(declared):
+        return pa.map_(spelled_as(pa, own.key_type, declared.key_type), spelled_as(pa, own.item_type, declared.item_type))
+    if hasattr(own, "value_field") and hasattr(declared, "value_field"):
+        item = own.value_field.with_type(spelled_as(pa, own.value_type, declared.value_type))
+        return pa.large_list(item) if pa.types.is_large_list(own) else pa.list_(item, getattr(own, "list_size", -1))
+    return own
 
 
 def load(name: str, source: str, handler: str) -> Callable[..., Any]:
