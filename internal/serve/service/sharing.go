@@ -162,7 +162,7 @@ func claim(ctx context.Context, l *ledger.Ledger, key, claimant string) (owner s
 func useAnothers(ctx context.Context, name, owner string) (err error) {
 	if user := auth.From(ctx); !user.May(auth.Administer) {
 		err = fmt.Errorf("%w: the name %s is %s's; choose another, or have an administrator run `braid user give %s %s`",
-			auth.ErrForbidden, name, owner, user.Name, shell.Word(name))
+			auth.ErrForbidden, strings.TrimSuffix(name, macroMark), owner, user.Name, shell.Word(name))
 	}
 	auth.Audit(ctx, "use another user's name", err, "name", name, "owner", owner)
 	return err
