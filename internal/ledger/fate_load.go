@@ -23,13 +23,15 @@ type lifeOfLoad struct {
 	// needed has the partitions that the ledger keeps. isWhole says that those are all, and isInCut that a job may read the rest in the log.
 	needed           tabledb.Load
 	isWhole, isInCut bool
+	// isPastLog says that it has been published, and that no job may read it in the log. The log then need not serve.
+	isPastLog bool
 }
 
 // find reads the ledger again after the log, so that a load which passes from the one to the other is seen in either.
 func (q *lifeOfLoad) find(ctx context.Context) (Fate, error) {
 	l := q.ledger
 	fate, err := l.viewLife(ctx, q.read)
-	if err != nil || q.isWhole || l.Log == nil {
+	if err != nil || q.isWhole || q.isPastLog || l.Log == nil {
 		return fate, err
 	}
 	if q.trace, err = l.Log.TraceOf(ctx, q.table, q.id); err != nil || q.trace.Kept && q.trace.Confirmed == 0 {
@@ -59,6 +61,11 @@ func (q *lifeOfLoad) read(t *txn, backups *heldBackups) (life Life, err error) {
 		return Unknown, err
 	}
 	site := q.ledger.Self.Node().Site()
+	if !q.isWhole && life > Alive && q.trace == (tabledb.Trace{}) {
+		if q.isPastLog, err = q.hasPassedLog(t, h, site); err != nil {
+			return Unknown, err
+		}
+	}
 	switch at := q.trace.Confirmed; {
 	case at == 0 && life == Unknown && q.trace.Gone:
 		life = Dead
@@ -75,6 +82,20 @@ func (q *lifeOfLoad) read(t *txn, backups *heldBackups) (life Life, err error) {
 		*backups, err = readHeld(t)
 	}
 	return life, err
+}
+
+// hasPassedLog gives isPastLog. Without a record, only the load's own proof of death shows that the ledger has had it.
+func (q *lifeOfLoad) hasPassedLog(t *txn, h tabledb.History, site piece.Site) (bool, error) {
+	record, found := h.Load(q.id)
+	last := record.Positions.Last
+	if !found {
+		if buried, err := t.Get(tabledb.GonePrefix+string(q.id), new(bool)); !buried || err != nil {
+			return false, err
+		}
+		last = h.Grants.Of(site).Published
+	}
+	open, err := t.openJobs(kv.PassOverNone)
+	return !slices.ContainsFunc(open, func(j Job) bool { return j.readsLogAt(q.table, site, last) }), err
 }
 
 // readsLogAt reports whether a position of a site's log is after what one of the job's pins has published.

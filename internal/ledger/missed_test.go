@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"braid/internal/base/drift"
 	"braid/internal/base/piece"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
@@ -141,4 +143,53 @@ func TestManyMissedDropsHoldOnlyTheirOwnPartitions(t *testing.T) {
 		ok(f.withoutB().DropAsOf(f.ctx, "t", tabledb.Selection{Partition: day(n)}, 0))
 	}
 	f.same(f.findTwins("b").Partitions, []string{day(0)})
+}
+
+// M5005.
+func TestASiteConfirmsAColumnsFirstValueAndNoTypeChangesWithoutIt(t *testing.T) {
+	for name, publishes := range map[string]bool{"in its tail": false, "once published": true} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			commit := func(site piece.Site, path uint64, typ string, isNull bool) (tabledb.Load, error) {
+				log, columns := f.site(site).Log, []piece.Column{{Name: "n", Type: typ}}
+				offer := tabledb.Offer{Sources: []tabledb.Source{at(path, "day=1", fmt.Sprint(path))}}
+				begun := ok(log.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), offer))
+				split := piece.Split{File: piece.File{Hash: hash(string(begun.ID)), Size: 100}, Rows: 1, Partition: "day=1"}
+				listed := ok(f.site(site).Lists().Write(f.ctx, begun.ID, columns, nil, []piece.Split{split}))
+				if isNull {
+					listed.Widenings = drift.AllowedBy(columns)
+				}
+				return log.CommitListed(f.ctx, begun, listed)
+			}
+			ok(commit("a", 1, "VARCHAR", true))
+			ok(commit("b", 2, "VARCHAR", true))
+			before := f.table().Version
+			first := ok(commit("b", 3, "VARCHAR", false))
+			f.same([]bool{first.Judged != 0, f.table().Version == before}, []bool{true, true})
+			if publishes {
+				ok(0, f.site("b").Log.Publisher.Flush(f.ctx, idOfT()))
+			}
+			f.is(errOf(commit("a", 4, "DATE", false)), core.ErrInvalid)
+			f.same(f.table().Columns[0].Type, "VARCHAR")
+		})
+	}
+}
+
+// M7556.
+func TestTheDropOfALongBackfillVoidsOnlyTheSealsOfItsDates(t *testing.T) {
+	const days = 400
+	f := setUp(t)
+	day := func(n int) string { return "day=" + time.Date(2025, 1, n, 0, 0, 0, 0, time.UTC).Format(time.DateOnly) }
+	var backfill []tabledb.Source
+	for n := range days {
+		backfill = append(backfill, at(uint64(n), day(n), day(n)))
+	}
+	load := f.add("b", plainly, backfill...)
+	f.add("b", plainly, at(days, day(days), "tonight's"))
+	for _, n := range []int{0, days - 1, days} {
+		ok(0, f.site("b").Log.Seal(f.ctx, "t", day(n)))
+	}
+	ok(f.withoutB().DropAsOf(f.ctx, "t", tabledb.Selection{Load: load.ID}, 0))
+	f.findTwins("b")
+	f.same(f.table().Seals, []tabledb.Seal{{Site: "b", Partition: day(days)}})
 }

@@ -1,7 +1,7 @@
 # M5005: A site that is cut off cannot load a file with the first value in a column.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -21,8 +21,10 @@ It repeated 3 times in 3.
 
 ## The fix
 
-None yet. The finder proposed this. Let the site confirm such a load, and have a change of type that relies on a widening take the barrier, as one that depends on bounds does. Or else say so in the manual.
+The site confirms such a load, and its record names the widenings that it ends. Its publication takes those out of the table's head. A change of type that relies on a widening takes the whole table, as one that depends on bounds does.
+The cost is one stored field, and that giving another type to a column of NULLs now needs every site that loads the table.
 
 ## The test
 
+`TestASiteConfirmsAColumnsFirstValueAndNoTypeChangesWithoutIt` in ledger, and
 `check/bugs/M5005_dark_site_cannot_load_a_columns_first_value.py`.

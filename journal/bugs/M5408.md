@@ -1,7 +1,7 @@
 # M5408: On a site's full disks, dropping partitions frees nothing, though the doctor says to.
 
 Kind: crash or hang
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,8 +19,10 @@ The cause, by reading: `lifeOfLoad.find` in ledger/fate_load.go asks the site's 
 
 ## The fix
 
-None yet. The finder proposed this. Keep a reserve file beside the log, and delete that when the log lacks room. Or let the ledger alone decide for a load that it has published and that no open job has pinned.
+The ledger alone decides for a load that it has had, unless an open job's cut may read that in the site's log. So a drop frees its files while the log does not serve, and the log then has room to start.
+A job on the table that was submitted before the load was published still keeps its files, as it should. It costs nothing, and spares the log a question for each dropped load.
 
 ## The test
 
+`TestDroppedRowsAreFreedWhileTheirSitesLogDoesNotServe` in ledger, and
 `check/bugs/M5408_dropping_partitions_frees_nothing_on_a_sites_full_disks.py`.

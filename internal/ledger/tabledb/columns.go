@@ -76,8 +76,12 @@ func (h History) widened(own drift.Schema, stats []piece.Stats, attached []Attac
 		return h.Head, nil
 	}
 	agreed, drifted := both.Columns, Drifted(table, both.Columns)
+	needsAll := !slices.Equal(drifted, now.Columns) // a load that is yet to be published may have ended that widening
 	for narrow, wide := range pairs(drifted, agreed) {
-		if _, err := h.Whole(); err != nil && mayLoseSome(narrow, wide) {
+		needsAll = needsAll || mayLoseSome(narrow, wide)
+	}
+	if needsAll {
+		if _, err := h.Whole(); err != nil {
 			return h.Head, err
 		}
 	}

@@ -173,12 +173,13 @@ func (t *LogTxn) plain(h History, s Staged) (Load, error) {
 		return load, err
 	}
 	next, err := h.agreed(s.schema(load), load)
-	if err != nil || len(next.Shapes) != len(h.Shapes) || !slices.Equal(next.Widenings, h.Widenings) {
+	if err != nil || len(next.Shapes) != len(h.Shapes) {
 		return load, errNotPlain // even a refusal for its types is the ledger's to give, which may have newer ones
 	}
 	if _, err := view(t.Ctx, e.nearLedger(), func(t *Txn) (none struct{}, _ error) { return none, t.checkDiscounted(load.Site, s.listed.Discounted) }); err != nil {
 		return load, err
 	}
+	load.Ends = Except(h.Widenings, func(w string) bool { return slices.Contains(next.Widenings, w) })
 	regions := e.published.regions()
 	load.Stats, _ = withhold(regions, load.Stats)
 	load.Corrects, load.Pending = h.Latest().CorrectedBy(load, load.Pending), nil

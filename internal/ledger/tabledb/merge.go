@@ -124,6 +124,7 @@ func (m Merges) build(ctx context.Context, h History, id piece.Owner, from []Loa
 	load.Options, load.Appended, load.SharesFolder, load.HeldBy, load.Positions = first.Options, first.Appended, first.SharesFolder, first.HeldBy, first.Positions
 	for _, each := range from {
 		load.Positions = Positions{min(load.Positions.First, each.Positions.First), max(load.Positions.Last, each.Positions.Last)}
+		load.Ends = slices.Compact(slices.Sorted(slices.Values(slices.Concat(load.Ends, each.Ends))))
 	}
 	for i, p := range load.Partitions {
 		if n := all.members[p.Name]; n > 1 {

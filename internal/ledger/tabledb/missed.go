@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/base/period"
 	"braid/internal/base/piece"
 )
 
@@ -23,8 +24,10 @@ type MissedDrop struct {
 	At        time.Time      `cbor:"4,keyasint,omitzero"`
 	// Named has the partitions, each as in a Selection, in which it was for all of the site's rows and seals.
 	Named []string `cbor:"8,keyasint,omitempty"`
-	// Lost has the partitions in which the site lost rows, as Brief gives them.
-	Lost []string `cbor:"7,keyasint,omitempty"`
+	// Lost has the partitions in which the site lost rows, as Brief gives them. Of too many dates it has the newest, and
+	// LostBefore stands for the rest.
+	Lost       []string  `cbor:"7,keyasint,omitempty"`
+	LostBefore time.Time `cbor:"9,keyasint,omitzero"`
 
 	_ struct{} `retired:"5,6"`
 }
@@ -45,7 +48,7 @@ func (t *Txn) noteMissed(w Whole, s Selection, lost Losses) (all []MissedDrop) {
 		}
 		for who, partitions := range lost {
 			if who.origin == g.Site || who.heir == g.Site {
-				d.Lost = Brief(slices.Concat(d.Lost, partitions))
+				d.addLost(w.Declaration, partitions)
 			}
 		}
 		if g.MayHaveTail() && len(d.Named)+len(d.Lost) > 0 {
@@ -53,7 +56,9 @@ func (t *Txn) noteMissed(w Whole, s Selection, lost Losses) (all []MissedDrop) {
 		}
 		if len(own) > missedDropsKept {
 			if old, next := own[0], &own[1]; old.Published == next.Published {
-				next.Named, next.Lost = Brief(slices.Concat(old.Named, next.Named)), Brief(slices.Concat(old.Lost, next.Lost))
+				next.Named = Brief(slices.Concat(old.Named, next.Named))
+				next.LostBefore = laterOf(old.LostBefore, next.LostBefore)
+				next.addLost(w.Declaration, old.Lost)
 			}
 			own = own[1:]
 		}
@@ -61,6 +66,29 @@ func (t *Txn) noteMissed(w Whole, s Selection, lost Losses) (all []MissedDrop) {
 	}
 	return all
 }
+
+// addLost keeps of each partition only what a seal names.
+func (d *MissedDrop) addLost(declared Declaration, partitions []string) {
+	all, areDated := slices.Concat(d.Lost, partitions), true
+	for i, partition := range all {
+		if name, ok := declared.sealName(partition); ok {
+			all[i] = name
+		}
+		areDated = areDated && isDated(all[i])
+	}
+	if d.Lost = Brief(all); areDated && slices.ContainsFunc(d.Lost, func(name string) bool { return !isDated(name) }) {
+		d.Lost = FailedLoad{Partitions: all}.shortened().Partitions
+		oldest, _ := period.Parse(d.Lost[len(d.Lost)-1])
+		d.LostBefore = laterOf(d.LostBefore, oldest.End)
+	}
+}
+
+func isDated(partition string) bool {
+	_, dated := period.Parse(partition)
+	return dated
+}
+
+func laterOf(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // names gives the test of whether the drop was for all of the site's rows and seals in a partition.
 func (d MissedDrop) names(t Table) func(partition string) bool {
@@ -80,7 +108,8 @@ func (h History) voids(site piece.Site, e Event) bool {
 			return false
 		}
 		now := h.Latest()
-		return d.names(now)(seal.Partition) || slices.ContainsFunc(d.Lost, now.shutOutBy(seal))
+		sealed, _ := period.Parse(seal.Partition) // one without a date comes before every time
+		return sealed.Start.Before(d.LostBefore) || d.names(now)(seal.Partition) || slices.ContainsFunc(d.Lost, now.shutOutBy(seal))
 	})
 }
 

@@ -107,8 +107,14 @@ func (p Publication) addLoads(t *Txn, h History, g Grant) error {
 	return nil
 }
 
-// addNews writes the seals, and gives the head with the site's watermark and debts.
+// addNews writes the seals, and gives the head with the site's watermark and debts, and without the widenings that its loads end.
 func (p Publication) addNews(t *Txn, h History, g Grant) (_ Head, changed bool) {
+	for _, load := range p.Loads {
+		isEnded := func(widening string) bool { return slices.Contains(load.Ends, widening) }
+		if load.Positions.Last > g.Published && slices.ContainsFunc(h.Widenings, isEnded) {
+			h.Widenings, changed = Except(h.Widenings, isEnded), true
+		}
+	}
 	sealed := map[string]bool{}
 	for _, e := range p.Tail.Events {
 		switch seal := (Seal{g.Site, e.Sealed}); {

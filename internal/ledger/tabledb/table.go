@@ -159,6 +159,8 @@ type Load struct {
 	InOrder bool `cbor:"451,keyasint,omitempty"`
 	// PartOf is the lost merged load of which it has some files. No version of the table has it (heal_parts.go).
 	PartOf piece.Owner `cbor:"450,keyasint,omitempty"`
+	// Ends has those of the table's Widenings that its values do not allow, if its site's log has confirmed it.
+	Ends drift.Widenings `cbor:"452,keyasint,omitempty"`
 	// Judged and Listing are set only in a site's log. They are the version of the table that its commit was checked
 	// against, and the bytes of Sources if those are no file.
 	Judged  int64  `cbor:"401,keyasint,omitempty"`
