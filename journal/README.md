@@ -155,6 +155,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Ingest at its limits](ingest-at-its-limits.md): a dark site that never recovered from overload, a million loads, debts in pages, and what still misses its target
 - [What a load reads](ingest-reads.md): why loads and the doctor timed out at 100 machines, and the peak, the dark site and attached files measured again
 - [Publishing and folds](publishing-and-folds.md): when a site publishes, barriers, and how small loads become batches and folds
+- [The whole table](whole-tables.md): what a change may go by while a site is dark, the copies that a merge needs, and healing a merged load
 - [Each site owns its ingest](site-ingest.md): a log at each site, cuts in place of provisional pins, barriers and folds
 - [The site's log](site-log.md): two voters that can each go on alone, why a site waits for silent voters, and epochs inside revisions
 - [Following a folder](following.md): new bytes are copied into a batch; why each row counts once through rotations; behind rsyslog and logrotate

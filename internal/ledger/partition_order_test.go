@@ -43,8 +43,12 @@ func TestAReplacedFileStaysOutInAnyOrderOfItsFolders(t *testing.T) {
 		eu, us := at(1, old(4, "eu"), "eu"), at(2, old(4, "us"), "us")
 		ok(f.commit(ok(f.offer("a", plainly, eu, us)), spelledColumns))
 		ok(f.loadInto("a", replacingAll("day=2027-01-04"), "day=2027-01-04/port=eu"))
-		for _, again := range []tabledb.Source{eu, us, at(3, "day=2027-01-04/port=eu", "eu"), at(4, "day=2027-01-04/port=us", "us")} {
-			f.is(errOf(f.offer("a", plainly, again)), core.ErrInvalid)
+		for i, again := range []tabledb.Source{eu, us, at(3, "day=2027-01-04/port=eu", "eu"), at(4, "day=2027-01-04/port=us", "us")} {
+			if isAtOldPath := i < 2; isAtOldPath {
+				f.same(len(ok(f.offer("a", plainly, again)).Sources), 0)
+			} else {
+				f.is(errOf(f.offer("a", plainly, again)), core.ErrInvalid)
+			}
 			f.same(len(ok(f.offer("a", tabledb.Intent{SkipLoaded: true}, again)).Sources), 0)
 		}
 	})

@@ -1,7 +1,7 @@
 # M6006: After a correction from another folder, the nightly load of the growing folder is refused, and the new day is not loaded.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,10 @@ The tombstone's verdict in internal/ledger/tabledb/offer.go refuses even the ver
 
 ## The fix
 
-None yet. The finder proposed this. Skip a file with the path and bytes of a replaced one, and say so. At the least, load the other partitions.
+A file with the very path and bytes of a replaced or reverted one is skipped, with a note that says how to have its rows again. So is the correction, once it has been copied over that file. Equal bytes at any other path are still refused.
+The cost is that such a load now exits with 0, where it had 3.
 
 ## The test
 
+`TestACorrectionDoesNotStopTheLoadsOfItsGrowingFolder` in ledger, and
 `check/bugs/M6006_a_correction_stops_the_loads_of_its_growing_folder.py`.

@@ -103,6 +103,7 @@ func (e *errand) judge(ctx context.Context, loader piece.Node, offer Offer) (v d
 	}
 	begun, heals, err := v.compared.choose(ctx, l, h)
 	begun.Table, begun.Site, begun.Notes, begun.Expired = e.table, site, passedOver, offered-len(offer.Sources)
+	begun.Notes = append(begun.Notes, v.compared.notes...)
 	if v.Loading = begun; err != nil || len(begun.Sources) == 0 {
 		return v, err
 	}
@@ -150,7 +151,7 @@ func (c *comparison) choose(ctx context.Context, l *Ledger, h History) (begun Lo
 func (v *decision) plan(h History, loader piece.Node, heals []LoadPartition) error {
 	c, now := v.compared, h.Latest()
 	v.ID = LoadID(h.Id, h.Version)
-	v.Notes = slices.Concat(h.returning(v.Loading), c.notes, v.Notes, now.changedOptions(c.site, c.Intent))
+	v.Notes = slices.Concat(h.returning(v.Loading), v.Notes, now.changedOptions(c.site, c.Intent))
 	load := Load{ID: v.ID, Site: c.site, Loader: loader, Began: time.Now().UTC(), Partitions: PartitionsOf(v.Sources, nil), Files: digestOf(v.Sources)}
 	load.Run, load.Listed, load.Appended, load.Healed = c.Run, !v.Heals, v.Appended > 0, v.Heals
 	load.Pending = &Pending{Intent: c.Intent, Checked: v.at.version, CheckedAt: v.at.position, Heals: heals, Resumable: c.Resumable, Dark: c.dark}

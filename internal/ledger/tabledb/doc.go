@@ -11,8 +11,9 @@
 //   - `--replace` → This file corrects what the table has
 //   - `--append` → These rows are new, despite the resemblance
 //
-// A file with the same path and bytes as a loaded one is skipped, even if it has since been compressed. The following are
-// refused. In each case, `--append` adds the file if its rows are really new.
+// A file with the same path and bytes as a loaded one is skipped, even if it has since been compressed. So is one with
+// those of a replaced one, with a note. The following are refused.
+// In each case, `--append` adds the file if its rows are really new.
 //
 // The file → Typical cause → If it is not new:
 //
@@ -21,8 +22,7 @@
 //   - Has the bytes of a loaded file with another path → It was moved or restored → `--skip-loaded`
 //   - Has the bytes of a file in another partition or at another site → A folder was renamed to fix its date → `--skip-loaded`,
 //     or drop the earlier load
-//   - Was replaced or reverted → A nightly load still finds the old file → `--skip-loaded`, or `--replace` to have it back. To
-//     append it, rename it first
+//   - Was replaced or reverted, under another path → The old folder was moved → `--skip-loaded`, or `--replace` to have it back
 //   - Has a loaded file's path, with other bytes → It was corrected, or is a `today.csv` → `--replace`
 //   - Resembles a file in its partition at this site → It was corrected in another folder, or was rotated and grew →
 //     `--replace`

@@ -8,7 +8,9 @@ package tabledb
 //	its bytes from another path, in a partition that is     read to heal them
 //	  lost at this site
 //	its bytes in any other way                              refused, without Append or SkipLoaded
-//	replaced it, in this partition at this site             refused, without Replace or SkipLoaded
+//	replaced its path and bytes, in this partition at this  skipped, with a note; and so is its correction, at that path
+//	  site
+//	replaced its bytes from another path                    refused, without Replace, Append or SkipLoaded
 //	other bytes from its path; or, in this partition        refused, without Append or Replace
 //	  at this site, its name, most of its rows, or a
 //	  file that has gone from its folder
@@ -268,6 +270,8 @@ type comparison struct {
 	elsewhere  map[clue][]*loadedFile // of other sites
 	gone       map[clue][]*loadedFile // by the Folder that they are no longer in; one of each origin
 	tombstones tombstones
+	// replacedPaths has the paths of those, in the offer's partitions.
+	replacedPaths map[clue]bool
 	// departed has files that have gone from the offer's folders, if loaded may lack those. They are in no other index.
 	departed []*loadedFile
 	// replacing lists the files that the offer would replace. They are in no index.
@@ -281,9 +285,10 @@ type comparison struct {
 	// passed is loadedElsewhere, once the files have been paired.
 	passed map[*Source]bool
 	paths  whereabouts
-	// inParts has the lost files that earlier commands have brought back, and notes says how many are still missing.
+	// inParts has the lost files that earlier commands have brought back.
 	inParts map[mergedFile]bool
-	notes   []string
+	// notes are sentences for the user.
+	notes []string
 }
 
 // An identity is a source's ID, or its content with one of its paths, in a partition of this site.
@@ -331,6 +336,7 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID]*loadedFile{}, byPlace: map[identity]*loadedFile{},
 		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: tombstones{},
 		elsewhere: map[clue][]*loadedFile{}, byInode: map[identity]*loadedFile{}, paths: offer.whereabouts(),
+		replacedPaths: map[clue]bool{},
 	}
 	offered := map[string]bool{}
 	for _, s := range offer.Sources {
@@ -358,6 +364,9 @@ func (c *comparison) index(f *loadedFile, beside bool) {
 	if f.Fingerprint.Tombstone {
 		if f.load.knownAt(c.site) {
 			c.tombstones[f.Fingerprint.Content] = append(c.tombstones[f.Fingerprint.Content], f)
+			for i := 0; beside && i < len(f.Fingerprint.Paths); i++ {
+				c.replacedPaths[clue{f.Partition, f.Fingerprint.Paths[i]}] = true
+			}
 		}
 		return
 	}
@@ -463,12 +472,17 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 		return same == nil && beside == nil, ""
 	case same != nil && (!c.moved[s] || c.Append) && c.readAlike(same), c.SkipLoaded && cmp.Or(same, tombstone) != nil, c.passed[s]:
 		return false, ""
+	case same != nil && c.readAlike(same) && c.tookAReplacedFilesPlace(s):
+		return false, ""
 	case same != nil && !c.readAlike(same):
 		return false, c.otherOptions(s, same)
 	case beside != nil && !c.readAlike(beside) && !c.Append && !c.SkipLoaded:
 		return false, c.otherOptions(s, beside)
+	case tombstone != nil && s.sharesPath(tombstone.Source):
+		c.noteReplaced(s, tombstone)
+		return false, ""
 	case tombstone != nil:
-		return c.Append && !s.sharesPath(tombstone.Source), fmt.Sprintf("%s has the bytes of a file whose rows in %s were replaced or reverted, by %s.\n"+
+		return c.Append, fmt.Sprintf("%s has the bytes of a file whose rows in %s were replaced or reverted, by %s.\n"+
 			"  To keep the partition as it is: load with --skip-loaded, or move the old file away.\n"+
 			"  To have its rows again: load all the files of its partition with --replace.", s.Path, partitionWords(s.Partition), tombstone.load.ID)
 	case equal != nil:

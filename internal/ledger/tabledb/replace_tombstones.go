@@ -4,6 +4,7 @@ package tabledb
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -88,4 +89,18 @@ func everyOrder(folders []string) (names []string) {
 		}
 	}
 	return names
+}
+
+// noteReplaced tells of the first file that is skipped because it was replaced. A nightly load finds those in every run.
+func (c *comparison) noteReplaced(s *Source, tombstone *loadedFile) {
+	if len(c.notes) == 0 {
+		c.notes = append(c.notes, fmt.Sprintf("skipped files whose rows were replaced or reverted, by %s, such as %s; "+
+			"to have those rows again, load all the files of their partition with --replace", tombstone.load.ID, s.Path))
+	}
+}
+
+// tookAReplacedFilesPlace reports whether a file lies where one of its partition did that has been replaced.
+// If it has a loaded file's bytes, it is then the correction, copied over the original.
+func (c *comparison) tookAReplacedFilesPlace(s *Source) bool {
+	return slices.ContainsFunc(s.Fingerprint.Paths, func(path uint64) bool { return c.replacedPaths[clue{s.Partition, path}] })
 }

@@ -1,0 +1,8 @@
+# Tests changed with the fixes to barriers, merges and drains
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `cmd/braid/testdata/replace.txtar` | Three loads of a replaced or reverted file at its old path expected exit code 3. They now expect "nothing to load", and the note | That refusal was M6006. The file must still stay out, which the sums after each show. One such sum is new |
+| `TestAReplacedFileStaysOutInAnyOrderOfItsFolders` | The two offers at the old paths must load nothing, in place of being refused | Likewise. Those at other paths must still be refused |
+| `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists` | Gains a third case | The other two are as they were |
+| The model in `run/fold` | Its list of options is a field | The same list, and the same draws |
