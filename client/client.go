@@ -17,6 +17,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +56,9 @@ type Client struct {
 	addresses []string
 	nodes     []api.BraidClient
 	current   atomic.Uint32 // modulo len(nodes): the node that calls go to
+	homing    homing
+	// greeting is a copy of the transport's settings, which that changes at its first call.
+	greeting *tls.Config
 }
 
 // New makes a client. It connects at the first call.
@@ -66,15 +71,17 @@ func New(p Profile, o Options) (*Client, error) {
 		return nil, errors.New("profile: addresses is empty; list some nodes as host:port")
 	}
 	c := &Client{site: p.Site, patience: o.Patience, lateSites: o.LateSites, lacks: o.BackupLacks, transport: newTransport(authority, o)}
-	c.addresses, c.signed = p.Addresses, bearer{p.Token, impatient{c.transport}}
+	c.addresses, c.signed = slices.Clone(p.Addresses), bearer{p.Token, impatient{c.transport}}
+	// Each client has an order of its own, so that those of a node that fails do not all go to the same one.
+	rand.Shuffle(len(c.addresses), reflect.Swapper(c.addresses))
+	c.greeting = c.transport.TLSClientConfig.Clone()
 	signed := api.WithVersion(&http.Client{Transport: c.signed})
-	for _, address := range p.Addresses {
+	for _, address := range c.addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return nil, fmt.Errorf("profile: %w; write it as host:port", err)
 		}
 		c.nodes = append(c.nodes, api.NewBraidClient(signed, "https://"+address))
 	}
-	c.current.Store(rand.Uint32N(uint32(len(c.nodes))))
 	return c, nil
 }
 
@@ -126,6 +133,7 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 	start, pause := time.Now(), 20*time.Millisecond
 	for failures := 1; ; failures++ {
 		at := c.current.Load()
+		c.tryHome(at, time.Now())
 		err := call(c.nodes[at%uint32(len(c.nodes))])
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)

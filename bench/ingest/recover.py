@@ -20,6 +20,8 @@ from run import ROWS, SHIP, Ingest, alike, far_apart
 # isort: split
 from harness import REPOSITORY, Lab, descendants, say  # type: ignore[import-not-found]
 
+JOB_EVERY_S = 30  # for each of the askers, unless its last job takes longer
+
 
 @dataclass
 class Timed:
@@ -43,13 +45,14 @@ def checked_job(lab: Lab, record: Path) -> Timed:
 
 
 def confine_lead(lab: Lab, core: int) -> Path:
-    """The first node leads. The tasks that it starts from now on share its core."""
+    """The tasks that it starts from now on share its core."""
+    [lead] = [log.stem for log in lab.root.glob("disk/*/logs/c/*.log") if "leading the site" in log.read_text()]
     for process in descendants(lab.process.pid):
         folder = Path(f"/proc/{process.pid}")
-        if process.parent == lab.process.pid and "/c/0/node.yaml" in (folder / "cmdline").read_text():
+        if process.parent == lab.process.pid and f"/c/{lead}/node.yaml" in (folder / "cmdline").read_text():
             subprocess.run(["taskset", "-apc", str(core), str(process.pid)], check=True, capture_output=True)
             return folder
-    raise RuntimeError("site c has no first node")
+    raise RuntimeError("site c's lead does not run")
 
 
 def usage_of(process: Path) -> tuple[float, int]:
@@ -74,9 +77,11 @@ def recover(rate: int, jobs: int, span: int, cut: int, overload: int) -> None:
         lab.at("a", "declare", "t", "--irregular")
         lead, ended = confine_lead(lab, core), list[Timed]()
 
-        def ask_until_over() -> None:
+        def ask_until_over(after_s: float) -> None:
+            over.wait(after_s)
             while not over.is_set():
-                ended.append(checked_job(lab, record))
+                ended.append(job := checked_job(lab, record))
+                over.wait(JOB_EVERY_S - job.seconds)
 
         def ship(site: str, shippers: int, seconds: int, crew: str = "") -> object:
             flags = "-shippers", shippers, "-every", "10s", "-for", f"{seconds}s", "-crew", crew
@@ -85,7 +90,6 @@ def recover(rate: int, jobs: int, span: int, cut: int, overload: int) -> None:
         def watch(name: str, seconds: int) -> None:
             """Its figures are of what has ended meanwhile."""
             began, (before, _) = time.time(), usage_of(lead)
-            lab.profile("c", name.replace(" ", "-"), min(seconds, 20))
             time.sleep(seconds)
             loads = [load for load, _ in confirmed(record) if load.ended > began]
             answers, (cpu_s, mb) = [job for job in ended if job.ended > began], usage_of(lead)
@@ -98,7 +102,7 @@ def recover(rate: int, jobs: int, span: int, cut: int, overload: int) -> None:
         for site, shippers in ("c", 10 * rate), ("b", 10):
             work.append(pool.submit(ship, site, shippers, length))
             time.sleep(0.5)  # each takes the next numbers for its files
-        asking = [pool.submit(ask_until_over) for _ in range(jobs)]
+        asking = [pool.submit(ask_until_over, n * JOB_EVERY_S / jobs) for n in range(jobs)]
         try:
             watch("warming", span)
             watch("calm", span)
@@ -121,7 +125,7 @@ def recover(rate: int, jobs: int, span: int, cut: int, overload: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"rate": 15, "jobs": 8, "span": 40, "cut": 240, "overload": 40}.items():
+    for name, default in {"rate": 12, "jobs": 15, "span": 30, "cut": 240, "overload": 30}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     options = vars(parser.parse_args())
     if "SHIP" not in os.environ:

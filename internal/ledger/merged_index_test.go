@@ -17,13 +17,17 @@ func shipped(n int) tabledb.Source {
 
 // shipBatches has site a confirm so many batches of 40 loads, and publish them.
 func (f fixture) shipBatches(count int) {
+	f.add("a", plainly, at(1, "day=1", "first"))
+	f.shipMoreBatches(count)
+}
+
+func (f fixture) shipMoreBatches(count int) {
 	keep := func(_ context.Context, _ piece.Owner, _ []piece.Column, rows []tabledb.Stretch) (splits []piece.Split, _ error) {
 		for _, s := range rows {
 			splits = append(splits, s.Split)
 		}
 		return splits, nil
 	}
-	f.add("a", plainly, at(1, "day=1", "first"))
 	for n := range 40 * count {
 		if f.confirm("a", plainly, shipped(n)); n%40 == 39 {
 			s := ok(f.Log.Publishing.Read(f.ctx, tabledb.TableID("t")))
@@ -49,6 +53,30 @@ func TestANewFileIsComparedWithNoBatchsListAndALoadedOneIsFound(t *testing.T) {
 	f.same(ok(f.offer("a", plainly, shipped(50))).ID, "")
 	f.is(errOf(f.offer("a", plainly, moved)), core.ErrInvalid)
 	f.is(errOf(f.offer("b", plainly, moved)), core.ErrInvalid)
+}
+
+// N736. The commands were open while their site published an outage's batches, one of which has the last one's file.
+func TestFailedCommandsShareOneReadingOfEachBatchsList(t *testing.T) {
+	for _, batches := range []int{1, 3} {
+		t.Run(fmt.Sprint(batches), func(t *testing.T) {
+			f := setUp(t)
+			f.add("a", plainly, at(1, "day=1", "first"))
+			var open []tabledb.Loading
+			for _, n := range []int{1000, 1001, 1002, 7} {
+				open = append(open, ok(f.offer("a", plainly, shipped(n))))
+			}
+			f.shipMoreBatches(batches)
+			ok(0, f.Log.AbandonLoad(f.ctx, open[0].ID))
+			before := f.disks.Reads()
+			ok(0, f.Log.AbandonLoad(f.ctx, open[1].ID))
+			ok(0, f.Log.AbandonLoad(f.ctx, open[2].ID))
+			f.same(f.disks.Reads(), before)
+
+			ok(0, f.Forgo(f.ctx, "t", "a", tabledb.Waiver{}))
+			ok(0, f.Log.AbandonLoad(f.ctx, open[3].ID))
+			f.same(len(f.tail("a").Owed.Partitions), 0)
+		})
+	}
 }
 
 // M3650. It needs the race detector to fail every time.

@@ -99,7 +99,7 @@ type unitSet map[piece.Unit]bool
 
 func unitsIn(table tabledb.Table) unitSet {
 	units := make(unitSet, len(table.Loads))
-	for _, load := range tabledb.Unfolded(table.Loads) {
+	for load := range tabledb.EachUnfolded(table.Loads) {
 		for _, p := range load.Partitions {
 			units[UnitOf(load, p.Name)] = true
 		}

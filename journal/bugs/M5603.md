@@ -1,7 +1,7 @@
 # M5603: After restarts, lasting shippers crowd onto one node and stay there.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -20,8 +20,13 @@ In the script, twelve followers are spread over four nodes. After a restart of e
 
 ## The fix
 
-None yet. The finder proposed this. Draw a node again every minute or so, and after a failure draw one at random. That would also have spared M5602's clients their five slow neighbours.
+Each client shuffles the profile's addresses, so those of a failed node scatter. One that has left its first node shakes hands with that about every 30 s, beside its calls, and returns once that succeeds.
+The pause doubles, up to 16 minutes, each time that the node fails it again soon after, since a slow node still shakes hands.
+
+The finder proposed drawing a node anew every minute. With one node down, that would have had some clients wait for it in every minute.
+
+It costs one handshake in 30 s for each client that is away from its node and makes calls.
 
 ## The test
 
-`check/bugs/M5603_shippers_crowd_onto_one_node_after_restarts.py`.
+`TestAClientReturnsToItsFirstNodeOnceThatIsBack`, and `check/bugs/M5603_shippers_crowd_onto_one_node_after_restarts.py`.

@@ -175,7 +175,8 @@ func (a *account) add(run piece.Owner, d Debt) error {
 		}
 	}
 	owed := Brief(d.partitions())
-	gained, err := InventoryOf(a.t.Ctx, a.t.errand.Ledger, d.mayBePaidBy(recentLoads(now, checked), checked), a.site, overlapsAny(owed))
+	payers := a.t.errand.Ledger.withPaths(a.t.Ctx, d.mayBePaidBy(recentLoads(now, checked), checked), d)
+	gained, err := InventoryOf(a.t.Ctx, a.t.errand.Ledger, payers, a.site, overlapsAny(owed))
 	if err != nil {
 		return kv.Unanswered{Err: err}
 	}
@@ -200,16 +201,22 @@ func (a *account) record(d Debt) {
 	a.debts[d.Loader] = Debt{Loader: d.Loader, Parts: a.debts[d.Loader].Parts}.plus(d)
 }
 
-// mayBePaidBy keeps those of some loads that came after a version, and may have a file at one of the debt's paths. A dark site's
-// whole tail comes after every version, and to read all its lists for each failure would have more commands fail.
-func (d Debt) mayBePaidBy(loads []Load, version int64) (kept []Load) {
-	owed, lacksPath := map[uint32]bool{}, false
+// pathMarks has a mark for each of the debt's files, and says whether the path of one is not known.
+func (d Debt) pathMarks() (owed map[uint32]bool, lacksPath bool) {
+	owed = map[uint32]bool{}
 	for _, part := range d.Parts {
 		for _, f := range part.Files {
 			owed[uint32(f.Path)] = true // as in Load.FileMarks
 			lacksPath = lacksPath || f.Path == FoundFile{}.pathIn(part.Partition)
 		}
 	}
+	return owed, lacksPath
+}
+
+// mayBePaidBy keeps those of some loads that came after a version, and may have a file at one of the debt's paths. A dark site's
+// whole tail comes after every version, and to read all its lists for each failure would have more commands fail.
+func (d Debt) mayBePaidBy(loads []Load, version int64) (kept []Load) {
+	owed, lacksPath := d.pathMarks()
 	for i := range loads {
 		load := &loads[i]
 		if (lacksPath || len(load.FileMarks) == 0 || slices.ContainsFunc(load.FileMarks, func(mark uint32) bool { return owed[mark] })) && load.FirstVersion() > version {

@@ -9,6 +9,7 @@ package tabledb
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 
@@ -38,6 +39,8 @@ type contentsKey struct {
 	load piece.Owner
 	// Without either, it is for their files' contentHashes. Marks are those of merged_index.go.
 	rows, marks, beside bool
+	// paths is for the marks that debts have of their files' paths.
+	paths bool
 }
 
 // keepOnly forgets the loads that no longer have a record.
@@ -115,6 +118,49 @@ func (l *Ledger) knownHashes(ctx context.Context, load Load, ofRows bool) (hashe
 	hashes = slices.Clone(slices.Compact(slices.Sorted(slices.Values(hashes)))) // without room to grow
 	known.Store(key, hashes)
 	return hashes, nil
+}
+
+// withPaths leaves out the merged loads that surely have no file at any of a debt's paths. After an outage hundreds
+// of commands may fail at once, and each would otherwise decode the lists of all the outage's batches.
+func (l *Ledger) withPaths(ctx context.Context, loads []Load, d Debt) []Load {
+	owed, lacksPath := d.pathMarks()
+	sieve := sieve{marks: slices.Collect(maps.Keys(owed))}
+	return Except(loads, func(load Load) bool {
+		if load.Members == 0 || lacksPath {
+			return false
+		}
+		marks, err := l.knownPaths(ctx, load)
+		return err == nil && !sieve.meets(marks)
+	})
+}
+
+// knownPaths gives the sorted marks of a load's paths. Callers share the one reading of its list, which outlasts them.
+func (l *Ledger) knownPaths(ctx context.Context, load Load) ([]uint32, error) {
+	known, key := &l.MirrorOf(TableOfLoad(load.ID)).contents, contentsKey{load: load.ID, paths: true}
+	read := l.decoded.reading.DoChan("paths of "+string(load.ID), func() (any, error) {
+		if marks, found := known.Load(key); found {
+			return marks, nil
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), markedWithin)
+		defer cancel()
+		sources, err := l.readSources(ctx, load)
+		var marks []uint32
+		for _, s := range sources {
+			for _, path := range s.Fingerprint.Paths {
+				marks = append(marks, uint32(s.asFound(path).pathIn(s.Partition)))
+			}
+		}
+		if marks = slices.Clone(slices.Compact(slices.Sorted(slices.Values(marks)))); err == nil {
+			known.Store(key, marks)
+		}
+		return marks, err
+	})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case result := <-read:
+		return result.Val.([]uint32), result.Err
+	}
 }
 
 // intersect reports whether two sorted lists have a value in common.

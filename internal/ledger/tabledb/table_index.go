@@ -144,11 +144,21 @@ func typicalLoads(t Table) []Load {
 
 // recentLoads has all that have brought a partition, or have had one brought back, after a version.
 func recentLoads(t Table, version int64) []Load {
-	if !isIndexed(t) || version < t.index.since {
+	if !isIndexed(t) {
 		return t.Loads
 	}
-	return t.Loads[committedBy(t.Loads, version):]
+	first := committedBy(t.Loads, version)
+	isBack := func(p Partition) bool { return p.Since > version }
+	for i := 0; i < first && version < t.index.since; i++ {
+		if slices.ContainsFunc(t.Loads[i].Partitions, isBack) {
+			first = i
+		}
+	}
+	return t.Loads[first:]
 }
+
+// UnfoldedSince is Unfolded for all the loads that may have brought rows after a version. It spares the older folds.
+func UnfoldedSince(t Table, version int64) []Load { return Unfolded(recentLoads(t, version)) }
 
 // loadsMarked has all with one of some marks.
 func loadsMarked(t Table, marks ...uint32) (loads []Load) {

@@ -161,7 +161,7 @@ func (f *copyFinder) partsOf(ctx context.Context, slice copySlice) ([]piece.Part
 
 func unitSizes(table *tabledb.Table) map[piece.Unit]int64 {
 	sizes := map[piece.Unit]int64{}
-	for _, load := range tabledb.Unfolded(table.Loads) {
+	for load := range tabledb.EachUnfolded(table.Loads) {
 		for _, p := range load.Partitions {
 			sizes[ledger.UnitOf(load, p.Name)] = p.Bytes
 		}

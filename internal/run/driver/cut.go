@@ -425,7 +425,11 @@ func (c *cutting) passingTheGate(ctx context.Context, loads []tabledb.Load) (_ [
 	if err != nil {
 		return nil, false, err
 	}
-	tables[0] = tabledb.WithTail(tables[0], loads)
+	published, err := c.asPublished(ctx, loads)
+	if err != nil {
+		return nil, false, err
+	}
+	tables[0] = tabledb.WithTail(tables[0], published)
 	with, err := c.judgement.renew(ctx, in, tables)
 	if with.addsTo(before) {
 		loads = loads[:first]

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +56,16 @@ func (c *cutting) yieldToMerges(ctx context.Context) error {
 			return behind
 		}
 	}
+}
+
+// asPublished gives a backlog as the ledger is to have it, with batches in the place of their members.
+func (c *cutting) asPublished(ctx context.Context, loads []tabledb.Load) ([]tabledb.Load, error) {
+	if !c.book.Log.Publishing.IsBacklog(loads) {
+		return loads, nil
+	}
+	batches, err := c.book.Log.Batches().List(ctx, c.tail.ID)
+	loads, _ = tabledb.WithBatches(loads, batches, math.MaxInt)
+	return loads, err
 }
 
 // flush publishes the tail, for a job that must start again. It gives up before the driver does.

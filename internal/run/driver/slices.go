@@ -213,11 +213,11 @@ func (f *SliceFinder) SliceableShare(ctx context.Context, stage *piece.Stage, si
 }
 
 func judgeUnits(ctx context.Context, loads []tabledb.Load, filter tabledb.Filter, recipe slicing.Recipe) (offer job.Offer, err error) {
-	loads = tabledb.Unfolded(loads)
 	var standIns []piece.Split
-	for _, load := range loads {
+	columns := filter.Columns()
+	for load := range tabledb.EachUnfolded(loads) {
 		for _, p := range load.Partitions {
-			standIns = append(standIns, load.StandIn(p.Name, filter.Columns()))
+			standIns = append(standIns, load.StandIn(p.Name, columns))
 		}
 	}
 	verdicts, err := filter.Judge(ctx, standIns)
@@ -225,7 +225,7 @@ func judgeUnits(ctx context.Context, loads []tabledb.Load, filter tabledb.Filter
 		return offer, err
 	}
 	offer = job.NewOffer(recipe)
-	for _, load := range loads {
+	for load := range tabledb.EachUnfolded(loads) {
 		for _, p := range load.Partitions {
 			offer.Pin(ledger.UnitOf(load, p.Name), p.Bytes, verdicts[0])
 			verdicts = verdicts[1:]

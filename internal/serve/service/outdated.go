@@ -345,7 +345,7 @@ func hasChanged(_ context.Context, j ledger.Job, pin tabledb.Pin, now tabledb.Ta
 	isNew := func(load tabledb.Load) bool {
 		return (load.FirstVersion() > pin.Version || len(load.AddedSince(pin.Version)) > 0) && !j.ReadInTail(pin.Table, load)
 	}
-	return len(pin.Published) == 0 || len(now.Attachments) > 0 || !tabledb.OnlyGrewSince(now, pin.Version) || slices.ContainsFunc(tabledb.Unfolded(now.Loads), isNew), nil
+	return len(pin.Published) == 0 || len(now.Attachments) > 0 || !tabledb.OnlyGrewSince(now, pin.Version) || slices.ContainsFunc(tabledb.UnfoldedSince(now, pin.Version), isNew), nil
 }
 
 // wasRemoved is hasLostRows once attached files have been listed, for no other job may have done that.

@@ -88,7 +88,7 @@ func (st staleness) hasOtherRows(ctx context.Context, j ledger.Job, pin tabledb.
 	}
 	var added []piece.Split
 	seen := map[string]bool{}
-	for _, load := range tabledb.Unfolded(now.Loads) {
+	for _, load := range tabledb.UnfoldedSince(now, pin.Version) {
 		if j.ReadInTail(pin.Table, load) {
 			continue
 		}
