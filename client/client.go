@@ -133,7 +133,7 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 	start, pause := time.Now(), 20*time.Millisecond
 	for failures := 1; ; failures++ {
 		at := c.current.Load()
-		c.tryHome(at, time.Now())
+		tryHome(c, at, time.Now())
 		err := call(c.nodes[at%uint32(len(c.nodes))])
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)

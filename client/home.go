@@ -47,7 +47,7 @@ func (h *homing) isDue(isAway bool, now time.Time) bool {
 }
 
 // tryHome looks beside the call, so that no call waits for a node that is still down.
-func (c *Client) tryHome(at uint32, now time.Time) {
+func tryHome(c *Client, at uint32, now time.Time) {
 	past := at % uint32(len(c.nodes))
 	if !c.homing.isDue(past != 0, now) {
 		return
