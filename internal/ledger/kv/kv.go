@@ -131,17 +131,19 @@ func (s Store) Try(ctx context.Context, op func(context.Context, *clientv3.Clien
 // View runs a read.
 func View[T any](ctx context.Context, s Store, read func(*Txn) (T, error)) (result T, err error) {
 	fresh, doubted, answered := !s.Local, false, false
+	whole := ctx
 	err = s.Try(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
 		t := &Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh, Doubted: doubted}
 		result, err = read(t)
-		doubted, answered = true, t.Revision != 0 && fresh && ctx.Err() != nil
+		cause, _ := errors.AsType[Unanswered](err) // which may be another store's
+		doubted, answered = true, fresh && t.Revision != 0 && whole.Err() != nil && !errors.Is(cause.Err, ErrUnavailable)
 		if !fresh && (errors.Is(err, ErrNotFound) || t.Revision < s.Floor) {
 			fresh = true
 			result, err = read(&Txn{Ctx: ctx, client: client, inSite: s.InSite, fresh: fresh})
 		}
 		return err
 	})
-	if answered && errors.Is(err, ErrUnavailable) && ctx.Err() != nil {
+	if answered && errors.Is(err, ErrUnavailable) {
 		err = fmt.Errorf("%w: %w", errBusy, ctx.Err())
 	}
 	return result, err

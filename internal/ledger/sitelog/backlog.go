@@ -43,14 +43,26 @@ func (p *Publisher) Merged(ctx context.Context, table string) (last piece.Positi
 	return last, err
 }
 
-// Unmerged gives the loads that have been neither published nor merged.
-func (p *Publisher) Unmerged(ctx context.Context, table string) ([]tabledb.Load, error) {
-	s, err := p.Read(ctx, table)
-	if err != nil {
-		return nil, err
+// NextUnmerged gives the loads that have been neither published nor merged a moment from now. All the jobs that wait
+// for the merges share one reading.
+func (p *Publisher) NextUnmerged(ctx context.Context, table string) ([]tabledb.Load, error) {
+	look := p.looks.DoChan("unmerged "+table, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), PublishedWithin)
+		defer cancel()
+		ctxtime.Sleep(ctx, awaitMergeEvery)
+		s, err := p.Read(ctx, table)
+		if err != nil {
+			return s.Tail.Loads, err
+		}
+		merged, err := p.Merged(ctx, table)
+		return s.Tail.After(max(merged, s.Grant.Published)), err
+	})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case seen := <-look:
+		return seen.Val.([]tabledb.Load), seen.Err
 	}
-	merged, err := p.Merged(ctx, table)
-	return s.Tail.After(max(merged, s.Grant.Published)), err
 }
 
 // Flush returns once the ledger has all that the log had of a table at the call.

@@ -126,10 +126,10 @@ var (
 
 // Loads waits until a cut has been made, and gives its loads and batches.
 func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
-	for awaited := error(nil); ; {
+	for answered, exists := false, false; ; answered = true {
 		cut, tail, err := c.Read(ctx, key)
-		if err != nil && awaited != nil && ctx.Err() != nil { // the log has answered, and only the time is up
-			return nil, awaited
+		if err != nil && answered && ctx.Err() != nil { // only the time is up
+			return nil, c.whyNotMade(ctx, key, exists)
 		} else if err != nil {
 			return nil, err
 		} else if cut.HasLeft(tail) {
@@ -141,13 +141,23 @@ func (c Cuts) Loads(ctx context.Context, key CutKey) ([]tabledb.Load, error) {
 		if !c.log.Log.Store.Watch(ctx, key.String(), int64(tail.Position), func(*clientv3.Event) bool { return true }) {
 			ctxtime.Sleep(ctx, kv.RetryPause)
 		}
-		if awaited = ErrNoCut; cut.Exists() || c.log.Publishing.IsBacklog(tail.Loads) {
-			awaited = ErrAwaited
-		}
-		if ctx.Err() != nil {
-			return nil, awaited
+		if exists = cut.Exists(); ctx.Err() != nil {
+			return nil, c.whyNotMade(ctx, key, exists)
 		}
 	}
+}
+
+// whyNotMade gives ErrAwaited if the site tells the job's driver what it waits for: a load, or the merging of a backlog.
+func (c Cuts) whyNotMade(ctx context.Context, key CutKey, exists bool) error {
+	if exists {
+		return ErrAwaited
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), promptly)
+	defer cancel()
+	if loads, err := c.log.Publishing.NextUnmerged(ctx, key.TableID); err == nil && c.log.Publishing.IsBacklog(loads) {
+		return ErrAwaited
+	}
+	return ErrNoCut
 }
 
 // HasLeft reports whether the log no longer has all the loads and batches of a cut that has been made.

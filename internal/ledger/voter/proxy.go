@@ -115,7 +115,12 @@ var quiet = log.New(io.Discard, "", 0)
 
 func serve(listener net.Listener, protocols *http.Protocols, handle http.HandlerFunc) *http.Server {
 	server := &http.Server{Handler: handle, Protocols: protocols, ErrorLog: quiet, ReadHeaderTimeout: time.Minute}
-	server.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerConnection: snapshotWindow, MaxReceiveBufferPerStream: snapshotWindow}
+	server.HTTP2 = &http.HTTP2Config{
+		MaxReceiveBufferPerConnection: snapshotWindow, MaxReceiveBufferPerStream: snapshotWindow,
+		// The leader's entries are the answer to a member's request. If that member gave the connection up during a cut, etcd's
+		// writer would stay blocked on it until TCP's next retransmission, up to two minutes after the cut.
+		SendPingTimeout: 2 * pingPause, PingTimeout: 2 * pingPause,
+	}
 	go server.Serve(listener) //nolint:errcheck // it ends only by Close
 	return server
 }

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/base/ctxtime"
 	"braid/internal/base/piece"
 	"braid/internal/ledger/sitelog"
 	"braid/internal/ledger/tabledb"
@@ -43,7 +42,7 @@ func (c *cutting) yieldToMerges(ctx context.Context) error {
 		return nil
 	}
 	for began := time.Now(); ; {
-		unmerged, err := p.Unmerged(ctx, c.tail.ID)
+		unmerged, err := p.NextUnmerged(ctx, c.tail.ID)
 		if err != nil {
 			return err
 		}
@@ -52,7 +51,7 @@ func (c *cutting) yieldToMerges(ctx context.Context) error {
 		})
 		if !p.IsBacklog(unmerged[:earlier]) {
 			return nil
-		} else if time.Since(began) >= c.patience(behind.Error()) || !ctxtime.Sleep(ctx, longestPause) {
+		} else if time.Since(began) >= c.patience(behind.Error()) {
 			return behind
 		}
 	}
