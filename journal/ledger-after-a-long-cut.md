@@ -1,6 +1,6 @@
 # The ledger after a long cut
 
-**This is open, and its cause is not known.** After a site of three nodes has been cut off for 400 s or more, its calls to the ledger that need consensus time out for a minute or more after its return.
+**A cause has since been found and fixed: [M7152](bugs/M7152.md).** This is the account from before that. After a site of three nodes has been cut off for 400 s or more, its calls to the ledger that need consensus time out for a minute or more after its return.
 Its loads go on, and jobs that are submitted elsewhere end with the right rows. The site cannot publish its loads meanwhile. c29452b6 does this too.
 
 ## How it showed
