@@ -57,8 +57,6 @@ type Client struct {
 	nodes     []api.BraidClient
 	current   atomic.Uint32 // modulo len(nodes): the node that calls go to
 	homing    homing
-	// greeting is a copy of the transport's settings, which that changes at its first call.
-	greeting *tls.Config
 }
 
 // New makes a client. It connects at the first call.
@@ -74,7 +72,7 @@ func New(p Profile, o Options) (*Client, error) {
 	c.addresses, c.signed = slices.Clone(p.Addresses), bearer{p.Token, impatient{c.transport}}
 	// Each client has an order of its own, so that those of a node that fails do not all go to the same one.
 	rand.Shuffle(len(c.addresses), reflect.Swapper(c.addresses))
-	c.greeting = c.transport.TLSClientConfig.Clone()
+	c.homing.greet = greeting(c.transport, c.addresses[0])
 	signed := api.WithVersion(&http.Client{Transport: c.signed})
 	for _, address := range c.addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
@@ -132,8 +130,7 @@ func isStranger(err error) bool { return errors.As(err, new(*tls.CertificateVeri
 func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.BraidClient) error) error {
 	start, pause := time.Now(), 20*time.Millisecond
 	for failures := 1; ; failures++ {
-		at := c.current.Load()
-		tryHome(c, at, time.Now())
+		at := c.homing.try(&c.current, uint32(len(c.nodes)))
 		err := call(c.nodes[at%uint32(len(c.nodes))])
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -7,7 +7,9 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,6 +19,8 @@ const shortestStay, longestStay = 30 * time.Second, 16 * time.Minute
 
 // homing says when to try the first node again.
 type homing struct {
+	greet func() error
+
 	mu sync.Mutex
 	// due is zero unless the client is known to be away.
 	due      time.Time
@@ -46,23 +50,30 @@ func (h *homing) isDue(isAway bool, now time.Time) bool {
 	return isDue
 }
 
-// tryHome looks beside the call, so that no call waits for a node that is still down.
-func tryHome(c *Client, at uint32, now time.Time) {
-	past := at % uint32(len(c.nodes))
-	if !c.homing.isDue(past != 0, now) {
-		return
+// try looks beside the call, so that no call waits for a node that is still down. It gives the client's current node.
+func (h *homing) try(current *atomic.Uint32, nodes uint32) (at uint32) {
+	if at = current.Load(); h.isDue(at%nodes != 0, time.Now()) {
+		go func() {
+			if h.greet() == nil {
+				current.CompareAndSwap(at, at-at%nodes+nodes)
+			}
+		}()
 	}
-	go func() {
+	return at
+}
+
+// greeting gives a test of whether a node shakes hands. It copies the settings, since a transport changes its own.
+func greeting(transport *http.Transport, address string) func() error {
+	config := transport.TLSClientConfig.Clone()
+	return func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), connectLimit+handshakeLimit)
 		defer cancel()
-		conn, err := c.transport.DialContext(ctx, "tcp", c.addresses[0])
+		conn, err := transport.DialContext(ctx, "tcp", address)
 		if err != nil {
-			return
+			return err
 		}
-		secure := tls.Client(conn, c.greeting)
+		secure := tls.Client(conn, config)
 		defer secure.Close()
-		if secure.HandshakeContext(ctx) == nil {
-			c.current.CompareAndSwap(at, at-past+uint32(len(c.nodes)))
-		}
-	}()
+		return secure.HandshakeContext(ctx)
+	}
 }

@@ -175,7 +175,7 @@ func (a *account) add(run piece.Owner, d Debt) error {
 		}
 	}
 	owed := Brief(d.partitions())
-	payers := withPaths(a.t.Ctx, a.t.errand.Ledger, d.mayBePaidBy(recentLoads(now, checked), checked), d)
+	payers := sourceReader{a.t.errand.Ledger}.withPaths(a.t.Ctx, d.mayBePaidBy(recentLoads(now, checked), checked), d)
 	gained, err := InventoryOf(a.t.Ctx, a.t.errand.Ledger, payers, a.site, overlapsAny(owed))
 	if err != nil {
 		return kv.Unanswered{Err: err}

@@ -122,20 +122,21 @@ func (l *Ledger) knownHashes(ctx context.Context, load Load, ofRows bool) (hashe
 
 // withPaths leaves out the merged loads that surely have no file at any of a debt's paths. After an outage hundreds
 // of commands may fail at once, and each would otherwise decode the lists of all the outage's batches.
-func withPaths(ctx context.Context, l *Ledger, loads []Load, d Debt) []Load {
+func (r sourceReader) withPaths(ctx context.Context, loads []Load, d Debt) []Load {
 	owed, lacksPath := d.pathMarks()
 	sieve := sieve{marks: slices.Collect(maps.Keys(owed))}
 	return Except(loads, func(load Load) bool {
 		if load.Members == 0 || lacksPath {
 			return false
 		}
-		marks, err := knownPaths(ctx, l, load)
+		marks, err := r.knownPaths(ctx, load)
 		return err == nil && !sieve.meets(marks)
 	})
 }
 
 // knownPaths gives the sorted marks of a load's paths. Callers share the one reading of its list, which outlasts them.
-func knownPaths(ctx context.Context, l *Ledger, load Load) ([]uint32, error) {
+func (r sourceReader) knownPaths(ctx context.Context, load Load) ([]uint32, error) {
+	l := r.l
 	known, key := &l.MirrorOf(TableOfLoad(load.ID)).contents, contentsKey{load: load.ID, paths: true}
 	read := l.decoded.reading.DoChan("paths of "+string(load.ID), func() (any, error) {
 		if marks, found := known.Load(key); found {
