@@ -46,6 +46,8 @@ type entry struct {
 	// statement is nil for a query. A file that could not be read mayBeStatement all the same.
 	statement      *ddl.Statement
 	mayBeStatement bool
+	// turn is what the cluster is told of a statement if the whole folder is refused, so that the next night knows of that.
+	turn *api.Deferral
 	// definitions are those that its names may stand for, as ddl.Key.Unique has them.
 	definitions []string
 	// It reads the outputs of some jobs, and comes after others. It is submitted after those of the dayBefore.
@@ -188,6 +190,7 @@ func readEntry(arg string, flags *jobFlags, refusal error) *entry {
 	}
 	e.req, e.file = req, cmp.Or(req.Name, "SQL")
 	e.asStatement()
+	e.turn = turnOf(e.file, sql, flags.searchPath)
 	return e
 }
 
@@ -233,7 +236,12 @@ func (n *night) recordRefusal(ctx context.Context, entries []*entry, refusal err
 	var telling sync.WaitGroup
 	for _, e := range entries {
 		e.req.ClientRefusal = strings.ToValidUTF8(refusal.Error(), "?")
-		telling.Go(func() { _, _ = n.Submit(ctx, e.req) }) // which can only repeat the error
+		tell := func() { _, _ = n.Submit(ctx, e.req) } // which can only repeat the error
+		if e.req.Deferral = e.turn; e.turn != nil {
+			tell() // their turns go by their files' names
+		} else {
+			telling.Go(tell)
+		}
 	}
 	telling.Wait()
 }

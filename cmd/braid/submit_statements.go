@@ -46,6 +46,19 @@ func (e *entry) writes() (keys []ddl.Key) {
 	return keys
 }
 
+// turnOf gives nil unless some SQL, with its parameters still unbound, is a statement that changes the rows which it finds.
+func turnOf(file, sql string, searchPath []string) *api.Deferral {
+	s, _ := ddl.Parse(sql)
+	if s == nil || s.Write == nil || s.Verb == ddl.Insert {
+		return nil
+	}
+	d := &api.Deferral{Label: statementLabel(file, s)}
+	for _, key := range (&entry{statement: s, req: &api.SubmitRequest{SearchPath: searchPath}}).writes() {
+		d.Reads, d.Writes = append(d.Reads, key.Unique()), append(d.Writes, key.Unique())
+	}
+	return d
+}
+
 func (e *entry) creates() bool { return e.statement != nil && e.statement.Verb == ddl.Create }
 
 // orderStatements puts each job after all that write what it reads. Those that write one table go by their files' names, after its CREATE.

@@ -35,6 +35,8 @@ type Deferral struct {
 	Bound bool `cbor:"5,keyasint,omitempty"`
 	// Changes is set with Bound, unless the job is a query or has nothing to do, as CREATE TABLE IF NOT EXISTS may.
 	Changes bool `cbor:"6,keyasint,omitempty"`
+	// RefusedAt is the Seq of the record of its request's refusal, if the request was refused before it was accepted.
+	RefusedAt int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Needs lists the jobs that must have finished, with those whose outputs are read.
@@ -68,22 +70,6 @@ func (j Job) ConflictsWith(other Job) bool {
 		(shareAny(mine.Writes, theirs.Writes) || shareAny(mine.Writes, theirs.Reads) || shareAny(mine.Reads, theirs.Writes))
 }
 
-// WasOvertakenBy reports whether a later deferred job has changed what this one reads, or what it writes unless it only adds to that.
-func (j Job) WasOvertakenBy(other Job, onlyAdds bool) bool {
-	mine, theirs := j.Deferral, other.Deferral
-	return theirs != nil && theirs.Changes && other.User == j.User && other.Seq > j.Seq && (other.State == Finished || !other.State.Ended()) &&
-		(shareAny(mine.Reads, theirs.Writes) || !onlyAdds && shareAny(mine.Writes, theirs.Writes))
-}
-
-// ReadsItsTarget is true of a MERGE, for example. The order of such statements' nights matters.
-func (d *Deferral) ReadsItsTarget() bool { return d != nil && shareAny(d.Reads, d.Writes) }
-
-// BuildsOnWrite reports whether another deferred job is such a statement of an earlier night, on the same table.
-func (j Job) BuildsOnWrite(other Job) bool {
-	return other.Deferral.ReadsItsTarget() && other.User == j.User && other.Seq < j.Seq && (j.Night == "" || other.Night != j.Night) &&
-		shareAny(j.Deferral.Writes, other.Deferral.Writes)
-}
-
 // CorrectDeferred gives a deferred job that has failed or was cancelled the SQL and the order of its request's repeat. It has had no
 // effect, and a new request id would run its folder's other statements twice. Any other job is returned as it is.
 // It also loses the lineage by which its error was withheld, so the given reason takes that error's place.
@@ -97,6 +83,7 @@ func CorrectDeferred(ctx context.Context, l *Ledger, first Job, repeat Spec, rea
 			return j, nil
 		}
 		d := *repeat.Deferral
+		d.RefusedAt = j.Deferral.RefusedAt
 		d.Inputs = maps.Collect(maps.All(j.Deferral.Inputs))
 		maps.Copy(d.Inputs, repeat.Inputs)
 		j.SQL, j.AnyDates, j.Deferral = repeat.SQL, repeat.AnyDates, &d

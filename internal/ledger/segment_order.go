@@ -51,7 +51,7 @@ func (e Edit) writeSet(seq int64) writeSet {
 }
 
 func (w Written) writeSetOf(ctx context.Context, j Job) (writeSet, error) {
-	set := w.writeSet(j.Seq)
+	set := w.writeSet(j.Turn())
 	if set.Rewrites = j.Does(Rewrite); !set.Rewrites || len(j.PartitionBy()) == 0 || w.Scans == nil {
 		return set, nil
 	}
@@ -156,8 +156,9 @@ func (h logHead) writesAfter(t *txn, seq int64) ([]writeSet, error) {
 
 // isOvertaken reports whether a job's edit must not follow those of later statements. An insert that has been open all along is concurrent
 // with those, and may follow any. One that had ended is not: its rows would come after the statement that was meant to take them out.
+// Nor is a MERGE that happens only to add rows, since it may have found no match just because of a later DELETE.
 func (h logHead) isOvertaken(t *txn, j Job, w Written) (bool, error) {
-	if max(h.Seq, h.Order.Last) <= j.Seq || len(w.takesFrom()) == 0 && !j.Reopened {
+	if max(h.Seq, h.Order.Last) <= j.Seq || j.Does(Append) && !j.Reopened {
 		return false, nil
 	}
 	later, err := h.writesAfter(t, j.Seq)
@@ -168,7 +169,7 @@ func (h logHead) isOvertaken(t *txn, j Job, w Written) (bool, error) {
 	own := w.partitionsAdded()
 	for _, set := range later {
 		added, replaced = append(added, set.Added...), append(replaced, set.Replaced...)
-		if !set.Rewrites || !j.Reopened {
+		if !set.Rewrites {
 			continue
 		}
 		var filters []tabledb.Filter

@@ -87,3 +87,18 @@ func TestAnAbridgedWriteStillMeetsAnOverwriteByAnotherColumn(t *testing.T) {
 	d.same(d.isOvertaken(byHour, adding(nil, "hour=1")), true)
 	d.same(d.isOvertaken(byDay, adding(nil, "day=1")), false)
 }
+
+func TestAMergeThatOnlyAddsDoesNotFollowALaterDelete(t *testing.T) {
+	d := createDaily(setUp(t), days{"day=1": 1})
+	marked := dailyManifest()
+	marked.Columns = slices.Concat(dailyColumns, []piece.Column{{Name: piece.MarkerColumn}, {Name: piece.ChangedColumn}})
+	rewrite := func(j ledger.Job, w ledger.Written) ledger.State {
+		return ok(d.segments().Publish(d.ctx, j, marked, nil, w)).State
+	}
+	merge, overwrite, insert := d.waiting(ledger.Rewrite), d.waiting(ledger.OverwriteNamed), d.waiting(ledger.Append)
+	d.same(rewrite(d.blind(d.Write(ledger.Rewrite)), adding(nil)), ledger.Finished)
+
+	d.same(rewrite(ok(d.Pin(d.ctx, merge.Attempt, merge.Epoch, nil)), adding(days{"day=2": 1})), ledger.Failed)
+	d.same(d.isOvertaken(overwrite, adding(days{"day=3": 1}, "day=3")), true)
+	d.same(d.isOvertaken(insert, adding(days{"day=4": 1})), false)
+}

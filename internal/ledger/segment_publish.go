@@ -336,5 +336,5 @@ func losesWrites(t *txn, j Job, table tabledb.JobID) (bool, error) {
 	var head logHead
 	_, err := t.Get(logHeadKey(table), &head)
 	read := j.versionRead(table)
-	return head.Seq > j.Seq || read != 0 && head.Changed > read, err
+	return max(head.Seq, head.Order.Last) > j.Seq || read != 0 && head.Changed > read, err
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,6 +22,18 @@ type WrittenValues struct {
 	Columns map[string][]piece.Column `cbor:"3,keyasint,omitempty"`
 	// All says that the statement suits no other type of any column.
 	All bool `cbor:"4,keyasint,omitempty"`
+	// ByName has the columns of the target of a MERGE that takes its source's columns by their names.
+	ByName []string `cbor:"5,keyasint,omitempty"`
+}
+
+// GoingByName adds that a MERGE has been rewritten for the columns which its source has now.
+func (v *WrittenValues) GoingByName(target []piece.Column) *WrittenValues {
+	with := *cmp.Or(v, new(WrittenValues))
+	with.ByName = nil
+	for _, c := range target {
+		with.ByName = append(with.ByName, c.Name)
+	}
+	return &with
 }
 
 // For notes the columns of the tables that a statement is bound to.
@@ -28,7 +41,7 @@ func (v *WrittenValues) For(tables []tabledb.Table) *WrittenValues {
 	if v == nil {
 		return nil
 	}
-	bound := &WrittenValues{v.Types, v.Strings, map[string][]piece.Column{}, v.All}
+	bound := &WrittenValues{v.Types, v.Strings, map[string][]piece.Column{}, v.All, v.ByName}
 	for _, t := range tables {
 		bound.Columns[t.Name] = t.Columns
 	}
@@ -41,6 +54,13 @@ func (v *WrittenValues) Check(tables []tabledb.Table) error {
 		return nil
 	}
 	for _, t := range tables {
+		for _, name := range v.ByName {
+			isNamed := func(c piece.Column) bool { return sqltext.SameName(c.Name, name) }
+			if slices.ContainsFunc(t.Columns, isNamed) && !slices.ContainsFunc(v.Columns[t.Name], isNamed) {
+				return fmt.Errorf("table %s has gained the column %s since this statement was sent, and BY NAME would leave it out; "+
+					"nothing has changed, so send the statement again", t.Name, name)
+			}
+		}
 		for _, was := range v.Columns[t.Name] {
 			i := slices.IndexFunc(t.Columns, func(c piece.Column) bool { return c.Name == was.Name && c.Type != was.Type })
 			if i < 0 {

@@ -27,6 +27,7 @@ const neverRead = " came after an earlier run, and no run since has asked for it
 
 var (
 	doubtForm   = lazy.Regexp(`^table (\S+) may lack rows that the job should have read: (.*)$`)
+	expiredForm = lazy.Regexp(`^some rows of table (\S+) up to .* have expired and were not read`)
 	missingDate = lazy.Regexp(`^(?:no site has loaded (.+?)(?: yet.*)?|(.+)` + neverRead + `)$`)
 )
 

@@ -58,13 +58,15 @@ func withFewRejectsNotes(warnings []string) []string {
 }
 
 // WarningsOfWriters gives those that a reader of a SQL table takes over from the jobs that wrote its rows: their doubts, and the
-// latest notes of rejected lines. A note is no doubt, since that would keep the rows from being compacted for good.
+// latest notes of rejected lines and of expired rows. A note is no doubt, since that would keep the rows from being compacted for good.
 func WarningsOfWriters(jobs []ledger.Job) []string {
-	warnings := DoubtsOf(jobs...)
+	warnings, hasExpired := DoubtsOf(jobs...), map[string]bool{}
 	for _, j := range slices.Backward(jobs) {
 		for _, w := range j.Warnings {
 			if rejectsForm.MatchString(w) && !slices.Contains(warnings, w) {
 				warnings = append(warnings, w)
+			} else if table := expiredForm.FindStringSubmatch(w); table != nil && !hasExpired[table[1]] {
+				warnings, hasExpired[table[1]] = append(warnings, w), true
 			}
 		}
 	}

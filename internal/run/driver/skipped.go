@@ -7,9 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 
-	"braid/internal/base/period"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/ledger/core"
@@ -73,52 +74,113 @@ func (s *succession) stepsOf(ctx context.Context, i int) ([]ledger.Job, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s.steps = append(s.steps, append(between, s.runs[i])); last.ID != "" {
+		steps := append(between, s.runs[i])
+		for _, step := range steps {
+			writers, err := writersOf(ctx, s.from, step, last.Seq)
+			if err != nil {
+				return nil, err
+			}
+			steps = append(steps, writers...)
+		}
+		if s.steps = append(s.steps, steps); last.ID != "" {
 			s.runs = append(s.runs, last)
 		}
 	}
 	return s.steps[i], nil
 }
 
-// skips names the last date with rows before those that a step asks for, if earlier steps of that name have asked for older ones and not for it.
-// The search ends at a step that may read tonight's rows too, since that shows nothing of which dates it took.
-func (s *succession) skips(ctx context.Context, now run, table tabledb.Table) (skipped string, _ error) {
-	dates := datesWithRows(table)
-	if len(dates) < 2 || now.spec.Name == "" {
-		return "", nil
+// writersOf gives the statements of a job's folder that have written to a table which it reads, since an earlier job.
+func writersOf(ctx context.Context, from *ledger.Ledger, j ledger.Job, since int64) (writers []ledger.Job, _ error) {
+	if j.Deferral == nil {
+		return nil, nil
 	}
-	asked, err := now.passes(ctx, s.pool, table.Name, dates)
-	first := slices.Index(asked, true)
-	if err != nil || first < 1 {
+	for _, id := range j.Deferral.After {
+		other, err := from.Job(ctx, id)
+		if err != nil && !errors.Is(err, core.ErrNotFound) {
+			return nil, err
+		} else if other.Writes != nil && other.Seq > since && j.Inputs[other.Target()] == other.Writes.Table {
+			writers = append(writers, other)
+		}
+	}
+	return writers, nil
+}
+
+// isSameStep knows a query by its name, and a statement by its table and its file.
+func isSameStep(a, b ledger.Spec) bool {
+	table, isStatement := a.TableKey()
+	if other, _ := b.TableKey(); !isStatement || table != other {
+		return a.Name != "" && b.IsNamed(a.Name)
+	}
+	return a.Writes == nil && b.Writes == nil || a.Deferral != nil && b.Deferral != nil && a.Deferral.Label == b.Deferral.Label
+}
+
+// An earlierStep is what one step of an earlier run did with a table.
+type earlierStep struct {
+	ledger.Job
+	// asked goes with the dates of a calendar.
+	asked []bool
+}
+
+// earlier gives the same step of the runs before, from the last back.
+func (s *succession) earlier(ctx context.Context, now run, table string, dates calendar) iter.Seq2[earlierStep, error] {
+	return func(yield func(earlierStep, error) bool) {
+		for i := 1; i <= mostEarlier; i++ {
+			steps, err := s.stepsOf(ctx, i)
+			k := slices.IndexFunc(steps, func(old ledger.Job) bool {
+				return isSameStep(now.spec, old.Spec) && slices.Contains(old.Tables, syntax.Fold(table))
+			})
+			var step earlierStep
+			if k >= 0 {
+				step.Job = steps[k]
+				step.asked, err = run{step.Spec, now.tables}.passes(ctx, s.pool, table, dates)
+			}
+			if (k >= 0 || err != nil) && !yield(step, err) {
+				return
+			}
+		}
+	}
+}
+
+// skips names a date with rows before those that a step asks for, if its earlier runs have asked for older ones and not for it.
+//
+// Each night looks at the date before its own, and at those whose rows came only after the run that took that date. So every date is
+// looked at once. The search ends at a step that may read tonight's rows too, since that shows nothing of which dates it took.
+func (s *succession) skips(ctx context.Context, now run, table tabledb.Table) (string, error) {
+	dates, err := calendarOf(ctx, s.from, table)
+	if _, isStatement := now.spec.TableKey(); len(dates) == 0 || now.spec.Name == "" && !isStatement {
 		return "", err
 	}
-	for i := 1; i <= mostEarlier; i++ {
-		steps, err := s.stepsOf(ctx, i)
+	asked, err := now.passes(ctx, s.pool, table.Name, dates)
+	if err != nil {
+		return "", err
+	}
+	search := dates.searchBefore(asked)
+	if search.isOver() {
+		return "", nil
+	}
+	for step, err := range s.earlier(ctx, now, table.Name, dates) {
 		if err != nil {
 			return "", err
 		}
-		k := slices.IndexFunc(steps, func(old ledger.Job) bool {
-			return old.IsNamed(now.spec.Name) && slices.Contains(old.Tables, syntax.Fold(table.Name))
-		})
-		if k < 0 {
-			continue
-		}
-		switch asked, err = (run{steps[k].Spec, now.tables}).passes(ctx, s.pool, table.Name, dates); {
-		case err != nil:
-			return "", err
-		case asked[first]:
-			return skipped, nil
-		case asked[first-1]:
-			return "", nil
-		case slices.Contains(asked[:first], true):
-			skipped = dates[first-1].Name
+		if search.weigh(step.asked, versionPinned(step.Job, table.Name), step.AnyDates); search.isOver() {
+			break
 		}
 	}
-	return skipped, nil
+	return search.skipped(), nil
+}
+
+// versionPinned is positive, though a pin has a SQL table's as a negative number.
+func versionPinned(j ledger.Job, table string) int64 {
+	for _, pin := range j.Pin {
+		if syntax.Fold(pin.Table) == syntax.Fold(table) {
+			return max(pin.Version, -pin.Version)
+		}
+	}
+	return math.MaxInt64
 }
 
 // passes says which of some dates a run may read. One whose query does not fit the tables may read any.
-func (r run) passes(ctx context.Context, pool *kernel.Pool, table string, dates []period.Period) (asked []bool, _ error) {
+func (r run) passes(ctx context.Context, pool *kernel.Pool, table string, dates calendar) (asked []bool, _ error) {
 	question := plan.PartitionQuestion{Table: table}
 	for _, date := range dates {
 		question.Partitions = append(question.Partitions, date.Name)
@@ -152,18 +214,4 @@ func asTheyAreNow(ctx context.Context, from *ledger.Ledger, j ledger.Job) (table
 		tables = append(tables, table)
 	}
 	return tables, nil
-}
-
-// datesWithRows lists a table's, the earliest first.
-func datesWithRows(table tabledb.Table) (dates []period.Period) {
-	seen := map[string]bool{}
-	for _, load := range table.Loads {
-		for _, partition := range load.Partitions {
-			if date, dated := period.Parse(partition.Name); dated && partition.HasTrueRows() && !seen[date.Name] {
-				dates, seen[date.Name] = append(dates, date), true
-			}
-		}
-	}
-	slices.SortFunc(dates, func(a, b period.Period) int { return a.Start.Compare(b.Start) })
-	return dates
 }

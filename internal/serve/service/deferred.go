@@ -81,6 +81,9 @@ func submitUnbound(ctx context.Context, s *Service, spec ledger.Spec, statement 
 	if err := cmp.Or(fixOwnOutput(ctx, s, &spec), claimWith(ctx, s, &spec, spec.Name)); err != nil {
 		return j, err
 	}
+	if err := fixTurn(ctx, s, &spec); err != nil {
+		return j, err
+	}
 	spec.Deferral.Inputs = spec.Inputs
 	ctx, cancel := patiently(ctx)
 	defer cancel()
@@ -98,6 +101,10 @@ func correctDeferred(ctx context.Context, l *ledger.Ledger, first ledger.Job, re
 		} else if err != nil {
 			return first, err
 		}
+	}
+	repeat, err := withInputsRunAgain(ctx, l, first, repeat)
+	if err != nil {
+		return first, err
 	}
 	return ledger.CorrectDeferred(ctx, l, first, repeat, reason)
 }
@@ -171,33 +178,4 @@ func (b Binder) admit(ctx context.Context, from *ledger.Ledger, j ledger.Job) (a
 		from = b.service.Ledger
 	}
 	return user, premise, refuseOutOfOrder(ctx, from, j)
-}
-
-// refuseOutOfOrder looks at the jobs that have ended. Those that are open keep their order by waiting for each other.
-func refuseOutOfOrder(ctx context.Context, l *ledger.Ledger, j ledger.Job) error {
-	newest := func(passes func(ledger.Job) bool) (other ledger.Job, err error) {
-		found, err := l.FindJobs(ctx, ledger.JobSearch{Limit: 1, Where: passes})
-		if len(found) > 0 {
-			other = found[0]
-		}
-		return other, err
-	}
-	if j.Try() > 1 {
-		// A late insert or overwrite of partitions undoes nothing of a later night.
-		statement, _ := ddl.Parse(j.SQL)
-		adds := statement != nil && statement.Verb == ddl.Insert && (!statement.Write.Overwrite || len(statement.Write.Partition) > 0)
-		if later, err := newest(func(other ledger.Job) bool { return other.ID == j.ID || j.WasOvertakenBy(other, adds) }); err != nil || later.ID != j.ID {
-			return cmp.Or(err, refuse("the later job %s has changed a table that this one uses, so it would not do what it would have done in its turn; "+
-				"if its SQL is still right, run that with `braid sql`", later.ID))
-		}
-	}
-	if j.AnyDates || !j.Deferral.ReadsItsTarget() {
-		return nil
-	}
-	last, err := newest(j.BuildsOnWrite)
-	if err == nil && last.ID != "" && last.State != ledger.Finished {
-		return refuse("it builds on what an earlier night has written, and that night's job %s is %s; "+
-			"repeat the nights in order, with --retry and the same request ids, or add --any-dates to go on without that one", last.ID, last.State)
-	}
-	return err
 }

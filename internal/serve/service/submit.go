@@ -161,6 +161,9 @@ func timeAllowed(j ledger.Job) time.Duration {
 // First is the job that the request id was first used for, if any. If this is for the same night, and a later job has taken
 // its name, this is an old night that is being run again, and says nothing of tonight's.
 func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first ledger.Job, sameNight bool, refusal error) error {
+	if spec.Deferral.ReadsItsTarget() && first.ID == "" {
+		return recordRefusedStatement(ctx, s, spec, refusal)
+	}
 	if isJobID(spec.Name) || checkName("job", spec.Name) != nil || errors.As(refusal, new(secondRun)) {
 		return nil
 	}
@@ -206,6 +209,8 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 		}
 		if input, waits := errors.AsType[unboundInput](err); waits && spec.Deferral == nil && program == nil {
 			spec = input.deferBehind(spec)
+		} else if write, waits := errors.AsType[earlierWrite](err); waits && program == nil {
+			spec.Deferral = &ledger.Deferral{Reads: write.reads}
 		} else if !errors.Is(err, core.ErrChanged) || spec.Binds != nil { // whose driver reads its premises again
 			break
 		}
@@ -236,7 +241,10 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	} else if err != nil {
 		return j, err
 	}
-	if err := cmp.Or(checkLinked(spec, query), refuseUnplaceable(ctx, s, spec, query)); err != nil {
+	if err := cmp.Or(checkLinked(spec, query), refuseLaterInput(ctx, s.Ledger, spec, query)); err != nil {
+		return j, err
+	}
+	if err := cmp.Or(findEarlierWrite(ctx, s.Ledger, spec), refuseUnplaceable(ctx, s, spec, query)); err != nil {
 		return j, err
 	}
 	if program != nil && spec.Expanded != "" {

@@ -75,6 +75,9 @@ func (d *definer) rewrite(ctx context.Context, p *preparer) error {
 	}
 	d.spec.Expanded, d.spec.Writes = w.SQL, table.Write(mode, w.Named...)
 	d.spec.Writes.DeletesBy = w.DeletesBy
+	if slices.ContainsFunc(d.Write.Clauses, func(c ddl.Clause) bool { return c.Into.ByName }) {
+		d.spec.Values = d.spec.Values.GoingByName(table.Columns)
+	}
 	return nil
 }
 

@@ -1,6 +1,6 @@
 package keep
 
-// This file keeps the input of the nights that a job which reads its own last output has yet to repeat.
+// This file keeps the input of the nights that a statement, or a job which reads its own last output, has yet to repeat.
 //
 // Such a job may read another of its folder. That one goes on while the first is stuck, and each night's output takes the name from
 // the last. A finished job cannot be run again, so those nights could never be repeated once their outputs had been dropped.
@@ -9,6 +9,7 @@ import (
 	"context"
 	"path"
 	"slices"
+	"time"
 
 	"braid/internal/base/sqltext"
 	"braid/internal/ledger"
@@ -47,8 +48,27 @@ func neededAgain(jobs []ledger.Job) (needed []nightsInput) {
 	return needed
 }
 
+// spareRetried takes those out of some superseded outputs that a folder's failed statement reads.
+func spareRetried(ctx context.Context, from *ledger.Ledger, ids []tabledb.JobID, kept []ledger.Job) ([]tabledb.JobID, error) {
+	var since time.Time
+	for _, j := range kept {
+		if (since.IsZero() || j.Now.Before(since)) && slices.Contains(ids, j.ID) {
+			since = j.Now
+		}
+	}
+	if since.IsZero() {
+		return ids, nil
+	}
+	needed, err := ledger.NeededByRetries(ctx, from, since.Add(-time.Hour)) // the sites' clocks differ by far less
+	return slices.DeleteFunc(ids, func(id tabledb.JobID) bool { return needed[id] }), err
+}
+
 // spareNeeded takes those out of some superseded outputs that a night still needs. They expire by age like any other.
 func spareNeeded(ctx context.Context, from *ledger.Ledger, ids []tabledb.JobID, kept []ledger.Job, names ledger.Names) ([]tabledb.JobID, error) {
+	ids, err := spareRetried(ctx, from, ids, kept)
+	if err != nil {
+		return nil, err
+	}
 	isOfFolder := func(j ledger.Job) bool { return inputOf(j).night != "." && slices.Contains(ids, j.ID) }
 	if !slices.ContainsFunc(kept, isOfFolder) {
 		return ids, nil
