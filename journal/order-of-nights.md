@@ -27,3 +27,7 @@ The finder proposed any write to a table that the job reads. That would refuse t
 | Count the dates that sites still owe | It fails a night for a holiday, and forbids making up a late night out of order. |
 | Look at every date since the total began | It plans 32 runs each night, and raises again the gaps that `--any-dates` has waived. |
 | Look at the dates that have come since the previous date's run | Chosen. Each date is looked at once. |
+
+## A round too many
+
+The first version asked the leader about every name that a deferred job reads, and the test that counts a chain's rounds failed. It now asks only if the nearest voter knows a job of that name.

@@ -30,7 +30,7 @@ With `stage.sql` in the same folder both are right. A job that is not deferred a
 A name that only the binding finds must not mean a later job, unless that has the same parameters, with a date, as the job that was meant.
 A repeat of a failed statement also takes such a run of the same night.
 
-It costs one round of consensus for each deferred submission that reads anything from outside its folder.
+It costs one round of consensus for each deferred submission that reads a job from outside its folder, or its own table.
 A failed statement no longer picks up a new run of a job that has no date; its error says to run it with `braid sql`.
 
 ## The test

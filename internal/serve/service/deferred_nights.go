@@ -29,15 +29,20 @@ func fixTurn(ctx context.Context, s *Service, spec *ledger.Spec) error {
 		}
 		names = read.Names
 	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	// Most names are no job's, which the nearest voter shows without a round trip. If it is behind, refuseLaterInput has the name.
+	isNoJob := func(name string) bool {
+		_, found, err := newestNamed(ctx, s.Ledger.Local(), name, anyJob)
+		return !found && err == nil
+	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return spec.Inputs[name] != "" || name == syntax.Fold(spec.Name) || slices.Contains(spec.SubmittedWith, name) ||
-			slices.Contains(spec.Deferral.Writes, name) || checkName("job", name) != nil
+			slices.Contains(spec.Deferral.Writes, name) || checkName("job", name) != nil || isNoJob(name)
 	})
 	if len(names) == 0 && !spec.Deferral.ReadsItsTarget() {
 		return nil
 	}
-	ctx, cancel := patiently(ctx)
-	defer cancel()
 	book, err := ledger.CaughtUp(ctx, s.Ledger)
 	if err != nil {
 		return err
