@@ -65,6 +65,9 @@ func (j Job) sharesTarget(other Job) bool {
 		shareAny(j.Deferral.Writes, other.Deferral.Writes)
 }
 
+// Nights reads and records what earlier and later nights have done.
+type Nights struct{ Ledger *Ledger }
+
 // Neighbours are the statements of other nights that keep one which reads its own table from running. Either may be zero.
 type Neighbours struct {
 	// Unfinished is of the night before it.
@@ -74,7 +77,7 @@ type Neighbours struct {
 }
 
 // NeighboursOf reads the history back to the end of the night before the last.
-func NeighboursOf(ctx context.Context, l *Ledger, j Job) (n Neighbours, _ error) {
+func (ns Nights) NeighboursOf(ctx context.Context, j Job) (n Neighbours, _ error) {
 	var last Job
 	repeats, finished := map[int64]Job{}, map[string]bool{}
 	isDecided := func(other Job) bool {
@@ -108,7 +111,7 @@ func NeighboursOf(ctx context.Context, l *Ledger, j Job) (n Neighbours, _ error)
 		return n.Unfinished.ID != "" || last.Night == ""
 	}
 	decided := false
-	_, err := l.FindJobs(ctx, JobSearch{Limit: 1, Where: func(other Job) bool {
+	_, err := ns.Ledger.FindJobs(ctx, JobSearch{Limit: 1, Where: func(other Job) bool {
 		decided = decided || isDecided(other) // the search goes on to the end of its page
 		return decided
 	}})
@@ -121,7 +124,7 @@ func refusalIDOf(request string) string {
 
 // RecordRefusedStatement keeps the turn of a statement that reads its own table, so that the next night does not pass
 // over it. As in RecordRefusal the request id stays free. A request has one such record, however often it is refused.
-func RecordRefusedStatement(ctx context.Context, l *Ledger, spec Spec, at piece.Site, reason string) error {
+func (ns Nights) RecordRefusedStatement(ctx context.Context, spec Spec, at piece.Site, reason string) error {
 	d := spec.Deferral
 	job := NewJob(Spec{
 		RequestID: refusalIDOf(spec.RequestID), User: spec.User, Now: spec.Now, Night: spec.Night,
@@ -130,16 +133,16 @@ func RecordRefusedStatement(ctx context.Context, l *Ledger, spec Spec, at piece.
 	job.State, job.Refused, job.Ended = Failed, true, spec.Now
 	reason = fmt.Sprintf("request %s was refused: %s", spec.RequestID, reason)
 	job.Reason = strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "")
-	_, applied, err := l.create(ctx, job, nil)
+	_, applied, err := ns.Ledger.create(ctx, job, nil)
 	if !applied && err == nil {
-		_, _, err = l.submitted(ctx, job)
+		_, _, err = ns.Ledger.submitted(ctx, job)
 	}
 	return err
 }
 
 // RefusedAt gives the Deferral.RefusedAt of a request.
-func RefusedAt(ctx context.Context, l *Ledger, spec Spec) (int64, error) {
-	refusal, err := l.Job(ctx, IDOf(spec.User, refusalIDOf(spec.RequestID)))
+func (ns Nights) RefusedAt(ctx context.Context, spec Spec) (int64, error) {
+	refusal, err := ns.Ledger.Job(ctx, IDOf(spec.User, refusalIDOf(spec.RequestID)))
 	if errors.Is(err, core.ErrNotFound) {
 		return 0, nil
 	}
@@ -148,8 +151,8 @@ func RefusedAt(ctx context.Context, l *Ledger, spec Spec) (int64, error) {
 
 // NeededByRetries gives the outputs without which the deferred jobs that have failed or were cancelled since a time
 // could not be retried. Those of an input that must be retried first are among them.
-func NeededByRetries(ctx context.Context, l *Ledger, since time.Time) (map[tabledb.JobID]bool, error) {
-	unfinished, err := view(ctx, l, func(t *txn) ([]Job, error) {
+func (ns Nights) NeededByRetries(ctx context.Context, since time.Time) (map[tabledb.JobID]bool, error) {
+	unfinished, err := view(ctx, ns.Ledger, func(t *txn) ([]Job, error) {
 		ended, err := t.endings(endedFrom(since), clientv3.GetPrefixRangeEnd(endedPrefix))
 		if err != nil {
 			return nil, err

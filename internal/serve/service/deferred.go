@@ -81,7 +81,7 @@ func submitUnbound(ctx context.Context, s *Service, spec ledger.Spec, statement 
 	if err := cmp.Or(fixOwnOutput(ctx, s, &spec), claimWith(ctx, s, &spec, spec.Name)); err != nil {
 		return j, err
 	}
-	if err := fixTurn(ctx, s, &spec); err != nil {
+	if err := (turnKeeper{s}).fixTurn(ctx, &spec); err != nil {
 		return j, err
 	}
 	spec.Deferral.Inputs = spec.Inputs

@@ -18,10 +18,13 @@ import (
 	"braid/internal/plan/syntax"
 )
 
+// A turnKeeper records where a submission stands in the order of nights.
+type turnKeeper struct{ service *Service }
+
 // fixTurn notes what a deferred job's submission must not leave to its binding, which may come nights later: the jobs
 // that its names mean, and an earlier refusal of its request.
-func fixTurn(ctx context.Context, s *Service, spec *ledger.Spec) error {
-	names := slices.Clone(spec.Deferral.Reads)
+func (k turnKeeper) fixTurn(ctx context.Context, spec *ledger.Spec) error {
+	s, names := k.service, slices.Clone(spec.Deferral.Reads)
 	if len(names) == 0 && spec.Statement == "" { // see deferBehind
 		read, err := s.TablesRead(ctx, &api.TablesReadRequest{Sql: spec.SQL, SearchPath: spec.SearchPath, Lenient: true})
 		if err != nil {
@@ -60,7 +63,7 @@ func fixTurn(ctx context.Context, s *Service, spec *ledger.Spec) error {
 			spec.Inputs[name] = j.ID
 		}
 	}
-	spec.Deferral.RefusedAt, err = ledger.RefusedAt(ctx, book, *spec)
+	spec.Deferral.RefusedAt, err = ledger.Nights{Ledger: book}.RefusedAt(ctx, *spec)
 	return err
 }
 
@@ -158,7 +161,7 @@ func refuseOutOfOrder(ctx context.Context, l *ledger.Ledger, j ledger.Job) error
 	if !j.Deferral.ReadsItsTarget() || j.AnyDates && j.Turn() == j.Seq {
 		return nil
 	}
-	switch n, err := ledger.NeighboursOf(ctx, l, j); {
+	switch n, err := (ledger.Nights{Ledger: l}).NeighboursOf(ctx, j); {
 	case err != nil:
 		return err
 	case n.Overtaker.ID != "":
@@ -172,13 +175,15 @@ func refuseOutOfOrder(ctx context.Context, l *ledger.Ledger, j ledger.Job) error
 
 // recordRefusedStatement is recordRefusal for a statement that reads its own table. A request with neither a date nor
 // an id of its user's is not recorded, since its correction could not be told from the next night.
-func recordRefusedStatement(ctx context.Context, s *Service, spec ledger.Spec, refusal error) error {
+func (k turnKeeper) recordRefusedStatement(ctx context.Context, spec ledger.Spec, refusal error) error {
+	s := k.service
 	if spec.Night == "" && strings.HasPrefix(spec.RequestID, api.DrawnRequestID) || s.checkLedgerQuota(ctx) != nil {
 		return nil
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	if err := ledger.RecordRefusedStatement(ctx, s.Ledger, spec, s.site, refusal.Error()); !errors.Is(err, core.ErrInvalid) {
+	err := ledger.Nights{Ledger: s.Ledger}.RecordRefusedStatement(ctx, spec, s.site, refusal.Error())
+	if !errors.Is(err, core.ErrInvalid) {
 		return err
 	}
 	return nil // the history has forgotten this request's first refusal

@@ -162,7 +162,7 @@ func timeAllowed(j ledger.Job) time.Duration {
 // its name, this is an old night that is being run again, and says nothing of tonight's.
 func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first ledger.Job, sameNight bool, refusal error) error {
 	if spec.Deferral.ReadsItsTarget() && first.ID == "" {
-		return recordRefusedStatement(ctx, s, spec, refusal)
+		return turnKeeper{s}.recordRefusedStatement(ctx, spec, refusal)
 	}
 	if isJobID(spec.Name) || checkName("job", spec.Name) != nil || errors.As(refusal, new(secondRun)) {
 		return nil

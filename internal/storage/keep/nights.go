@@ -59,7 +59,7 @@ func spareRetried(ctx context.Context, from *ledger.Ledger, ids []tabledb.JobID,
 	if since.IsZero() {
 		return ids, nil
 	}
-	needed, err := ledger.NeededByRetries(ctx, from, since.Add(-time.Hour)) // the sites' clocks differ by far less
+	needed, err := ledger.Nights{Ledger: from}.NeededByRetries(ctx, since.Add(-time.Hour)) // the sites' clocks differ by far less
 	return slices.DeleteFunc(ids, func(id tabledb.JobID) bool { return needed[id] }), err
 }
 
