@@ -36,3 +36,6 @@ A table keeps 4,096 receipts, for 16 days. Older ones are summed up as the last 
 - It kept a list of the stretches of the log that each restore had skipped, so as to keep loads across several restores. Loads that it kept then hid an earlier one that an earlier restore had forgotten.
   Now one position stands for the list, and a table from before it keeps no load. That is simpler too.
 - A ledger that was itself restored before it was saved may lack loads at any position. Its published debts now say which.
+
+A tester then found what the model lacked: loads with `--append` and `--replace` ([M7552](bugs/M7552.md), [M7553](bugs/M7553.md)), files that a drop has deleted ([M7550](bugs/M7550.md)), and a log whose voters have never restarted ([M7555](bugs/M7555.md)).
+The model still has no folds, replacements or deletions of files.

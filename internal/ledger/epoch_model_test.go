@@ -70,7 +70,8 @@ func newLogModel(t *testing.T, seed uint64) *logModel {
 	for _, name := range []piece.Site{"a", "b"} {
 		s := &modelSite{name: name, log: ledgertest.Client(t), confirmed: map[int]bool{}, stop: func() {}}
 		s.identity, m.sites = ok(authority.Issue(piece.Node(name+"/0"))), append(m.sites, s)
-		m.start(s)
+		m.connect(s) // a founder has had no seat before
+		m.prepare(s)
 	}
 	return m
 }
@@ -87,7 +88,7 @@ func (m *logModel) must(err error) {
 	}
 }
 
-// start does what a node does before it uses its log.
+// start does what a node with a seat does before it uses its log.
 func (m *logModel) start(s *modelSite) {
 	m.connect(s)
 	m.must(sitelog.BeginTimeline(m.ctx, s.Log.Log.Store))

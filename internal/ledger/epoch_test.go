@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile(t *testing.T) {
 		listed := ok(f.Lists().Write(f.ctx, begun.ID, numbers, nil, []piece.Split{{File: piece.File{Size: 1}, Rows: 1, Partition: "day=1"}}))
 		return ok(f.Log.CommitListed(f.ctx, begun, listed)).ID
 	}
-	safe := confirm("y")
+	confirm("y")
 	f.dropRows(tabledb.Selection{Partition: "day=1"})
 	confirm("x")
 	ok(f.commit(ok(f.begin("t", "a", file{"z", "day=2"})), numbers))
@@ -78,9 +79,9 @@ func TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile(t *testing.T) {
 	log := sitelog.New(f.Log.Log.Store, &restored.TableDB)
 	ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
 	ok(0, log.Publisher.Flush(f.ctx, idOfT()))
-	loads := ok(restored.Table(f.ctx, "t")).Loads
-	f.same([]any{len(loads), loads[len(loads)-1].ID}, []any{2, safe})
-	f.same(ok(log.Read(f.ctx, idOfT())).Owed.Partitions, []string{"day=2"}) // the table has x again
+	f.same(len(ok(restored.Table(f.ctx, "t")).Loads), 1) // y was dropped, and its files may be gone
+	f.same(ok(log.Read(f.ctx, idOfT())).Owed.Partitions, []string{"day=1", "day=2"})
+	f.same(ok(log.Read(f.ctx, idOfT())).Owed.Owing[0].Files, 1) // the table has x again
 }
 
 // Retention has the site sum up its receipts, as their age or their number would.
@@ -137,5 +138,54 @@ func TestASiteRemembersThatItWasDarkUntilItsFailedFirstLoadIsPublished(t *testin
 		_, _ = <-looks, <-looks // so that one whole look lies between
 		f.same(watcher.MayHideFailures(unanswered), hides)
 		ok(0, f.Log.Publisher.Flush(f.ctx, idOfT()))
+	}
+}
+
+func TestARestoreKeepsLoadsThatOnlyOtherLoadsCameBefore(t *testing.T) {
+	f := setUp(t)
+	f.prepare(sitelog.Epoch{})
+	f.load("t", "a", file{"saved", "day=1"})
+	restore := ledgertest.Backup(t, ok(f.Voters.Pick(f.ctx)))
+	f.load("t", "a", file{"published", "day=1"})
+	f.confirm("a", plainly, at(1, "day=1", "in the tail"))
+
+	restored := ledgertest.Open(restore(), f.Self, f.Files, 2)
+	log := sitelog.New(f.Log.Log.Store, &restored.TableDB)
+	ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
+	ok(0, log.Publisher.Flush(f.ctx, idOfT()))
+	f.same([]any{rowsOf(ok(restored.Table(f.ctx, "t"))), ok(log.Read(f.ctx, idOfT())).Owed.Partitions}, "[3 []]")
+}
+
+func TestARestoresDebtIsPaidOnlyByALoadWithTheSameFlag(t *testing.T) {
+	saved, next := at(1, "day=1", "x"), at(2, "day=2", "x")
+	for name, c := range map[string]struct {
+		intent tabledb.Intent
+		source tabledb.Source
+	}{"--append": {tabledb.Intent{Append: true}, next}, "--replace": {tabledb.Intent{Replace: []string{"day=1"}, Options: "--null 9"}, saved}} {
+		t.Run(name, func(t *testing.T) {
+			f := setUp(t)
+			f.prepare(sitelog.Epoch{})
+			f.add("a", plainly, saved)
+			restore := ledgertest.Backup(t, ok(f.Voters.Pick(f.ctx)))
+			f.add("a", c.intent, c.source)
+			f.trimLogs()
+
+			log := sitelog.New(f.Log.Log.Store, &ledgertest.Open(restore(), f.Self, f.Files, 2).TableDB)
+			ok(0, sitelog.Preparation{Log: log, Epoch: sitelog.Epoch{LedgerEra: 1}}.Run(f.ctx))
+			succeed := func(run tabledb.Run) []tabledb.Owing {
+				run.Announcement = ok(log.NewRun(f.ctx, "t", false))
+				listed := []tabledb.FoundFile{{Path: c.source.Fingerprint.Paths[0], Content: c.source.Fingerprint.Content}}
+				found := []tabledb.Finding{{Partition: c.source.Partition, Listed: listed}}
+				ok(log.Announce(f.ctx, tabledb.Notice{Run: run, Table: "t", Loader: "a/0", Stage: tabledb.Loaded, Found: found}))
+				return ok(log.Read(f.ctx, idOfT())).Owed.Owing
+			}
+			_, _ = log.BeginLoad(f.ctx, "t", "a/0", tabledb.Offer{Sources: []tabledb.Source{c.source}}) // it is refused, or passed over
+			if !c.intent.Append {
+				succeed(tabledb.Run{})
+			}
+			owing := ok(log.Read(f.ctx, idOfT())).Owed.Owing
+			f.same(len(owing) == 1 && strings.HasSuffix(owing[0].Why, name), true)
+			f.same(len(succeed(tabledb.Run{Appends: c.intent.Append, Replaces: !c.intent.Append})), 0)
+		})
 	}
 }

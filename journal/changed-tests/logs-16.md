@@ -5,7 +5,7 @@
 | Z1's reproduction | It demands that a job on `corrected` waits after the restore, and then runs `braid forgo`. Its comparisons of rows are unchanged | That table's replacement was confirmed after the backup. A job that finishes without it is [M5407](../bugs/M5407.md) |
 | M2277's reproduction | The same, for its table | The site has lost its log with the ledger, which is [M7405](../bugs/M7405.md). The script still shows that the rows are gone |
 | `TestALogThatMayHaveLostWritesOwesEachGrantedTableOnce` | A new epoch that comes with a restore must now owe. It had to owe nothing | That expectation was M7405 |
-| `TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile` | The file that the restored table has again is no longer owed. A further file, which it lacks, must be | Debts now go by files, and not by partitions |
+| `TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile` | The file that the restored table has again is no longer owed. A further file, which it lacks, must be. A load that was dropped after the backup must be owed, and not kept. `TestARestoreKeepsLoadsThatOnlyOtherLoadsCameBefore` now has the load that is kept | Debts now go by files, and not by partitions. To keep the dropped load was [M7550](../bugs/M7550.md) |
 | `TestWorkForAForgottenPinDoesNotCount` | It runs `braid forgo` at both sites before it waits for the job. The job's rows are compared as before | The test deletes both sites' logs with the ledger, and so now meets the wait of M7405 |
 
 ## Made strict again, in the recorded check

@@ -88,7 +88,7 @@ func (p Preparation) Run(ctx context.Context) error {
 	}
 	return store.Update(ctx, func(t *kv.Txn) error {
 		whole, err := p.Epoch.since(t, preparedKey)
-		if whole.renewed { // the debts answer for what the earlier timelines lack
+		if whole.isNew || whole.renewed { // the debts answer for what any earlier timelines lack
 			timelines{}.begin(t)
 		}
 		return err

@@ -207,6 +207,9 @@ func following(gate tabledb.Gate, g tabledb.Grant) tabledb.Gate {
 	if g.Written >= gate.Floor {
 		gate.Floor, gate.Granted = g.Written, g.State != tabledb.GrantEnded
 		gate.Paused = g.State == tabledb.GrantAsked || g.State == tabledb.GrantPaused
+		if g.State == tabledb.GrantAsked {
+			gate.LastAsked = max(gate.LastAsked, g.Written)
+		}
 	}
 	return gate
 }

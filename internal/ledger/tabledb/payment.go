@@ -92,8 +92,8 @@ func (p payment) pay(d Debt) Debt {
 		}
 		read := part.Noted <= int64(p.seen.position)
 		repeats := read && d.Loader != "" && d.Loader == p.LoaderName
-		// With --append, other bytes at a path are new rows, and no correction.
-		byVersion, byPath := read || p.intact, repeats && !part.Appends && !p.Appends && !p.refused
+		// With --append, other bytes at a path are new rows, and no correction. Nor do they stand for rows that were once confirmed.
+		byVersion, byPath := read || p.intact, repeats && part.Why == "" && !part.Appends && !p.Appends && !p.refused
 		part.Files = Except(part.Files, func(f OwedFile) bool { return byVersion && p.versions[f.Version] || byPath && p.paths[f.Path] })
 		if part.Unlisted > 0 && (byVersion && p.sets()[part.Versions] || byPath && p.sets()[part.Paths]) {
 			part.Unlisted = 0

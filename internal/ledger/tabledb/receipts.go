@@ -70,21 +70,37 @@ type receipt struct {
 type receiptSum map[string]confirmation
 
 func (t *LogTxn) putReceipt(open Load, sources []Source) {
-	r := receipt{At: t.errand.Ledger.Latest(), Files: filesAsDebt(open.LoaderName, sources)}
-	if len(sources) == 0 { // their list could not be read
-		r.Files.Parts = unknownIn(PartitionNames(open.Partitions)).Parts
-	} else if r.Files.size() > mostReceiptFiles {
-		r.Files = r.Files.each(func(part OwedPart) OwedPart {
-			part.Files, part.Unlisted = nil, part.Unlisted+len(part.Files)
-			return part
-		})
-	}
+	r := receipt{At: t.errand.Ledger.Latest(), Files: owedIfForgotten(open, sources)}
 	if gate := t.log.Log.Gate; gate.Load == open.ID {
 		r.Claim = gate.Claim
 	} else {
 		r.Head = t.errand.published.headRevision
 	}
 	t.Put(fmt.Sprintf("%s%016x/%s", receiptsPrefix(t.log.Id), t.Revision, open.ID), r)
+}
+
+// owedIfForgotten has only digests for a large load, and for a replacement, whose files the table may have with other rows.
+func owedIfForgotten(open Load, sources []Source) Debt {
+	intent, d := cmp.Or(open.Pending, new(Pending)).Intent, filesAsDebt(open.LoaderName, sources)
+	if len(sources) == 0 { // their list could not be read
+		d.Parts = unknownIn(slices.Concat(PartitionNames(open.Partitions), intent.Replace)).Parts
+		return d
+	}
+	var all OwedPart
+	for _, part := range d.Parts {
+		all.Unlisted, all.Paths, all.Versions = all.Unlisted+part.size(), all.Paths+part.Paths, all.Versions+part.Versions
+	}
+	for _, all.Partition = range Brief(intent.Replace) { // it may have emptied partitions below those
+		if !slices.Contains(d.partitions(), all.Partition) {
+			d.Parts = append(d.Parts, all)
+		}
+	}
+	return d.each(func(part OwedPart) OwedPart {
+		if part.Appends, part.Replaces = intent.Append, len(intent.Replace) > 0; part.Replaces || all.Unlisted > mostReceiptFiles {
+			part.Files, part.Unlisted = nil, part.Unlisted+len(part.Files)
+		}
+		return part
+	})
 }
 
 // filesAsDebt names only the first file of each partition, since that is all that a message shows.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 
 	"braid/internal/base/piece"
 	"braid/internal/ledger/core"
@@ -105,7 +106,8 @@ func (t *LogTxn) keptUpTo(h History, lacking []receipt) piece.Position {
 	kept := g.Published
 	for _, load := range t.log.Committed[committedBy(t.log.Committed, int64(kept)):] {
 		at := load.Positions.Last
-		if at > barrier || !hasHadVersion(h, load.Judged) && heads[at] != h.headRevision {
+		mayBeDropped := load.Judged < head.Gate.LastAsked && !hasHadVersion(h, head.Gate.LastAsked) // with its files
+		if at > barrier || mayBeDropped || !hasHadVersion(h, load.Judged) && heads[at] != h.headRevision {
 			break
 		}
 		kept = at
@@ -129,11 +131,16 @@ func (h LogHead) CheckNotRewound(open Load) error {
 
 // debtsTo gives a debt for each loader whose confirmed loads a table may lack.
 func (t *LogTxn) debtsTo(table restoredTable, receipts []receipt) (debts []Debt, _ error) {
-	byLoader, room := map[string][]OwedPart{}, mostOwedAtOnce
+	byLoader, room, replaced := map[string][]OwedPart{}, mostOwedAtOnce, map[string]bool{}
 	for _, r := range slices.Backward(receipts) {
 		if !table.mayLack(r.confirmation, r.Files.partitions()) {
 			continue
-		} else if room -= r.Files.size(); room < 0 {
+		}
+		r.Files = r.Files.without(func(part OwedPart) bool { return replaced[part.Partition] })
+		for _, part := range r.Files.Parts {
+			replaced[part.Partition], room = part.Replaces, room-1-len(part.Files)
+		}
+		if room < 0 {
 			r.Files = unknownIn(r.Files.partitions())
 		}
 		byLoader[r.Files.Loader] = append(byLoader[r.Files.Loader], r.Files.Parts...)
@@ -149,18 +156,24 @@ func (t *LogTxn) debtsTo(table restoredTable, receipts []receipt) (debts []Debt,
 	return debts, err
 }
 
-// byPartition makes one part of those that are owed to the same partition.
+// byPartition makes one part of the named files that are owed to a partition with the same flags. A digest must stay apart.
 func byPartition(parts []OwedPart) (joined []OwedPart) {
-	places := map[string]int{}
+	type kind struct {
+		partition        string
+		appends, unknown bool
+	}
+	places := map[kind]int{}
 	for _, part := range parts {
-		i, found := places[part.Partition]
-		if !found {
-			places[part.Partition], joined = len(joined), append(joined, part)
+		of := kind{part.Partition, part.Appends, part.Unknown}
+		i, found := places[of]
+		if part.Unlisted > 0 || !found {
+			if joined = append(joined, part); part.Unlisted == 0 {
+				places[of] = len(joined) - 1
+			}
 			continue
 		}
 		all := &joined[i]
-		all.Files, all.Unlisted = append(all.Files, part.Files...), all.Unlisted+part.Unlisted
-		all.Paths, all.Versions, all.Unknown = all.Paths+part.Paths, all.Versions+part.Versions, all.Unknown || part.Unknown
+		all.Files, all.Paths, all.Versions = append(all.Files, part.Files...), all.Paths+part.Paths, all.Versions+part.Versions
 	}
 	return joined
 }
@@ -177,7 +190,7 @@ func (t *LogTxn) oweLacking(debts []Debt) error {
 	}
 	had := a.inventoryIn(slices.Concat(debts, earlier))
 	pay := func(part OwedPart) OwedPart {
-		if part.Why == lostByRestore {
+		if strings.HasPrefix(part.Why, lostByRestore) {
 			part.Files = Except(part.Files, func(f OwedFile) bool { return had[f.Version] > 0 })
 		}
 		return part
@@ -185,7 +198,11 @@ func (t *LogTxn) oweLacking(debts []Debt) error {
 	a.reduce(func(d Debt) Debt { return d.each(pay) })
 	for _, d := range debts {
 		a.record(d.each(func(part OwedPart) OwedPart {
-			part.Why = lostByRestore
+			if part.Why = lostByRestore; part.Replaces {
+				part.Why += " with --replace"
+			} else if part.Appends {
+				part.Why += " with --append"
+			}
 			return pay(part)
 		}))
 	}

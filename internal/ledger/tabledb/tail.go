@@ -49,6 +49,8 @@ type Gate struct {
 	// Claim is where the gate was last shut for a Load, and Claimant tells the call that did so from another try at that load.
 	Claim    piece.Position `cbor:"6,keyasint,omitempty"`
 	Claimant string         `cbor:"8,keyasint,omitempty"`
+	// LastAsked is the version of the table in which the site was last asked to pause, as it is for a drop.
+	LastAsked int64 `cbor:"20,keyasint,omitempty"`
 	// MergedBefore stands for the proofs of the merged loads whose ids have an earlier version (life.go).
 	MergedBefore int64 `cbor:"7,keyasint,omitempty"`
 }
