@@ -23,7 +23,8 @@ with plain("a/1", "b/1", "c/1") as c:
     load("control", "2027-01-05", 2)  # other bytes, since a node finds a file by its hash
     before = stored(c, "load-")
     load("scans", "2027-01-05", 1)
-    assert (files := stored(c, "load-") - before)
+    files = stored(c, "load-") - before
+    assert files
     c.must("drop", "--table", "scans", "--partition", "day=2027-01-05")
     c.until(lambda: not files & stored(c), 45)  # Keeping them gives no sign, and would be right.
     restore(c, "a/1", c.root / "backup")

@@ -189,3 +189,20 @@ func TestARestoresDebtIsPaidOnlyByALoadWithTheSameFlag(t *testing.T) {
 		})
 	}
 }
+
+func TestALoadThatIsRedoneBetweenTwoRestoresCountsOnce(t *testing.T) {
+	m := newLogModel(t, 0)
+	s := m.sites[0]
+	m.loadNew(s)
+	m.backUp(s)
+	m.loadNew(s)
+	m.trim(s)
+	m.backUp(s)
+	for _, backup := range m.backups {
+		m.ledger, m.era = backup(), m.era+1
+		m.start(s)
+		m.check(s)
+		m.load(s, m.files)
+		m.check(s)
+	}
+}

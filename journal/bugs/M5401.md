@@ -26,4 +26,4 @@ After a second restore a site may have to load again what it could have kept.
 
 ## The test
 
-`TestEveryConfirmedLoadIsPublishedInATailDroppedOrOwed` in internal/ledger, and `check/bugs/M5401_load_between_two_restores_counts_twice.py`.
+`TestALoadThatIsRedoneBetweenTwoRestoresCountsOnce` in internal/ledger, and `check/bugs/M5401_load_between_two_restores_counts_twice.py`.
