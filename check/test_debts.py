@@ -20,13 +20,13 @@ class Advice(unittest.TestCase):
 
         def ask(*args, **_):
             calls.append(args)
-            return {"got": [{"name": "pings"}, {"name": "other"}]}
+            return {"got": [{"name": name, "sites": [{"site": site}]} for name, site in [("pings", "a"), ("trips", "c"), ("other", "a")]]}
 
         debts.take_advice(SimpleNamespace(lab=SimpleNamespace(history=lambda: history), world=SimpleNamespace(sites=["c"]), ask=ask), advice)
         return [call for call in calls if call != ("tables",)]
 
     def test_a_lost_log_is_repaid_and_then_forgone(self):
-        self.assertEqual(self.calls_after(ADVICE, ["c"]), [("load", "pings", "lot1"), ("forgo", "pings")])
+        self.assertEqual(self.calls_after(ADVICE, ["c"]), [("load", "pings", "lot1"), ("forgo", "pings"), ("forgo", "trips")])
 
     def test_no_other_debt_is_forgone(self):
         self.assertEqual(self.calls_after(ADVICE, []), [])
