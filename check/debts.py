@@ -34,7 +34,7 @@ def forgo_lost_log(client: Any, site: str) -> None:
     """A lost log owes the tables that its site has loaded, and no others."""
     loaded = loaded_tables(client.lab.history(), site)
     for table in client.ask("tables")["got"]:
-        if table["name"] in loaded or any(at["site"] == site for at in table["sites"]):  # The lab loads some tables itself.
+        if table["name"] in loaded or any(at["site"] == site for at in table.get("sites", [])):  # The lab loads some tables itself.
             client.ask("forgo", table["name"], site=site, what="forgo of a lost log")
 
 

@@ -20,7 +20,7 @@ class Advice(unittest.TestCase):
 
         def ask(*args, **_):
             calls.append(args)
-            return {"got": [{"name": name, "sites": [{"site": site}]} for name, site in [("pings", "a"), ("trips", "c"), ("other", "a")]]}
+            return {"got": [{"name": name, "sites": [{"site": site}]} for name, site in [("pings", "a"), ("trips", "c"), ("other", "a")]] + [{"name": "made_in_sql"}]}
 
         debts.take_advice(SimpleNamespace(lab=SimpleNamespace(history=lambda: history), world=SimpleNamespace(sites=["c"]), ask=ask), advice)
         return [call for call in calls if call != ("tables",)]

@@ -1159,3 +1159,22 @@ They played 56127c33. Each had four cores of its own, but tests ran on the machi
 | 85008 | `gateways`, `dark-loads`, `rejects` | 28 | 356 | Passed |
 
 In 85005 jobs waited with "site lima may have lost its newest loads of table pings". Braid waits so when a site has lost most disks of its log. **Whether that wait was due here was not traced.** The judge reported no wrong row.
+
+## Two seeds with the wipes and debts made strict again
+
+They played 9e71ff1b with [the stricter check](changed-tests/logs-16.md). Both shared four cores with each other and with tests, on a machine whose load average was over 150.
+
+| Seed | Run | Faults | Seconds | Result |
+|---|---|---|---|---|
+| 86001 | `shippers`, `alone`, `dark-loads`, `restore` | 27 | 363 | Passed, with 4 wipes. Nothing was forgone, and no job lacked a lot after the restore |
+| 86002 | `--heal`, with nothing else | 43 | 587 | **Failed,** in five ways, so its later steps were not played. All 93 outputs were right |
+
+Seed 86002 has not been played again, and only the first of these has been mended:
+
+- **The check's own fault.** A site of two nodes had gone on with one voter, and that disk was wiped before the other had caught up. So the wait was due, and the check said so. But it forwent only the tables that its clients had loaded, and not those of the lab, so four jobs went on waiting.
+- Two sorts outlasted a siege with one link cut, as in seed 83008. The crowded cores are the likely cause, which was not traced.
+- Three reverts were refused because a site did not answer. The judge allows no such refusal.
+- A job failed since it had to start again after rows that it had pinned were replaced. The judge knows no cause for that.
+- A partial job named a site as behind that had loaded its date.
+
+No run has reached `demand_wait`, which comes after the loss of a whole site. Its message was only seen on a cluster of three nodes.
