@@ -32,7 +32,8 @@ def play(fault):
         restored = subprocess.run(["strace", "-f", "-qq", "-o", "/dev/null", "-P", c.folder("a/1") / "ledger-era", "-e", "trace=read", *["-e", "inject=read:error=EIO"] * fault,
                                    BRAID, "restore", c.root / "new", "--config", c.folder("a/1") / "node.yaml"], capture_output=True, check=False)
         start()
-        return restored.returncode == 0 and c.running["a/1"].poll() is None, c.sql("SELECT sum(k) FROM t", site="b", limit=PATIENCE)[1]
+        accepted = restored.returncode == 0 and c.running["a/1"].poll() is None
+        return accepted, accepted and c.sql("SELECT sum(k) FROM t", site="b", limit=PATIENCE)[1]
 
 
 with ThreadPoolExecutor() as both:

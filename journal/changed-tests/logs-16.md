@@ -7,6 +7,7 @@
 | `TestALogThatMayHaveLostWritesOwesEachGrantedTableOnce` | A new epoch that comes with a restore must now owe. It had to owe nothing | That expectation was M7405 |
 | `TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile` | The file that the restored table has again is no longer owed. A further file, which it lacks, must be. A load that was dropped after the backup must be owed, and not kept. `TestARestoreKeepsLoadsThatOnlyOtherLoadsCameBefore` now has the load that is kept | Debts now go by files, and not by partitions. To keep the dropped load was [M7550](../bugs/M7550.md) |
 | `TestWorkForAForgottenPinDoesNotCount` | It runs `braid forgo` at both sites before it waits for the job. The job's rows are compared as before | The test deletes both sites' logs with the ledger, and so now meets the wait of M7405 |
+| Z20's reproduction | It runs its query only if the last restore was accepted. Its verdict never used the rows otherwise | The old backup then stays in use, so the job waits for the later load, and the script sat out its patience |
 
 ## Made strict again, in the recorded check
 
