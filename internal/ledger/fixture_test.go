@@ -84,6 +84,8 @@ type flakyKV struct {
 	losesAsking atomic.Bool
 	// stale, if set, answers the next read, as a voter that is behind would.
 	last, stale atomic.Pointer[clientv3.TxnResponse]
+	// asked counts the tries at asking sites to pause.
+	asked atomic.Int64
 }
 
 func (kv *flakyKV) Txn(ctx context.Context) clientv3.Txn {
@@ -125,6 +127,9 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	time.Sleep(t.kv.delay)
 	if stale := t.kv.stale.Swap(nil); stale != nil {
 		return stale, nil
+	}
+	if t.asks {
+		t.kv.asked.Add(1)
 	}
 	if others := t.kv.overtake.Load(); others != nil && t.writes {
 		(*others)()

@@ -167,9 +167,14 @@ func TestAFarSiteIsNotOvertakenForEver(t *testing.T) {
 	f.same(f.crowded(func() { begun = ok(f.begin("t", "b", file{"y", "day=2027-01-03"})) }), 1)
 	f.same(f.crowded(func() { ok(f.commit(begun, numbers)) }), 2) // one to its site's log, and one that publishes that
 	f.same(f.crowded(func() { ok(0, f.Seal(f.ctx, "t", tabledb.Seal{Site: "b", Partition: "day=2027-01-03"})) }), 2)
-	// A drop's first try takes a place in the queue, and its second may meet a write that was already on its way.
-	if writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=2027-01-02"}, 0)) }); writes > 3 {
-		t.Errorf("the drop took %d writes", writes)
+	// A drop asks the sites to pause. The first try at that takes a place in the queue, and the second may meet a write that
+	// was already on its way. The drop's own write then has no rival.
+	before := f.kv.asked.Load()
+	writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", tabledb.Selection{Partition: "day=2027-01-02"}, 0)) })
+	if asks := f.kv.asked.Load() - before; asks > 3 || writes-asks != 1 {
+		t.Errorf("the drop took %d writes, of which %d asked for the pause", writes, asks)
+	} else {
+		t.Logf("the drop asked %d times", asks)
 	}
 }
 

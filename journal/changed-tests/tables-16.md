@@ -6,3 +6,4 @@
 | `TestAReplacedFileStaysOutInAnyOrderOfItsFolders` | The two offers at the old paths must load nothing, in place of being refused | Likewise. Those at other paths must still be refused |
 | `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists` | Gains a third case | The other two are as they were |
 | The model in `run/fold` | Its list of options is a field | The same list, and the same draws |
+| `TestAFarSiteIsNotOvertakenForEver` | It allowed a drop three writes in all. It now allows three tries at asking for the pause, and exactly one for the drop itself | The old limit was for one change, and a drop has been two since the barriers. It failed once in 100 runs under load. In 240 more, 239 asked twice and one three times, as its comment allows, and the drop never took a second write. The sum may now be four, but the drop itself is held more tightly |
