@@ -3,6 +3,7 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -33,6 +34,12 @@ class Follower:
             except subprocess.TimeoutExpired:
                 os.killpg(self.process.pid, signal.SIGKILL)
                 self.process.wait()
+
+    def retire(self):
+        """Stops it, and runs the command that it then prints."""
+        self.stop()
+        if printed := re.findall(r"to retire it, run `braid (.*)`", self.said()):
+            self.c.must(*printed[-1].split(), site=self.site)
 
     def has_ended(self):
         return self.process.poll() is not None

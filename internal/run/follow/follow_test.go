@@ -528,3 +528,32 @@ func TestAHeldCopyGoesOnceItsFileIsCorrectedAndReplaced(t *testing.T) {
 		t.Errorf("jobs wait for %v", r.site.failed)
 	}
 }
+
+func TestADeletedLogThatWasReadToItsEndHoldsNoJobAfterARestart(t *testing.T) {
+	r := newRig(t)
+	for _, text := range []string{"1,a\n", "1,a\n2,b\n"} {
+		r.write("app.csv", "n,text\n"+text)
+		r.look(0)
+	}
+	must(0, os.Remove(r.path("app.csv")))
+	r.write("app.csv", "n,text\n3,c\n")
+	r.look(0)
+	r.restart()
+	r.look(0)
+	if r.want("1,a", "2,b", "3,c"); r.site.holdsJobs() {
+		t.Errorf("jobs wait for %v", r.site.lacks)
+	}
+}
+
+func TestADeletedLogDoesNotWaitForAnotherFoldersRotation(t *testing.T) {
+	r := newRig(t)
+	r.write("north/app.csv", "n,text\n1,a\n")
+	r.look(0)
+	r.write("north/app.csv", "n,text\n1,a\n2,b\n")
+	must(0, os.Remove(r.path("north/app.csv")))
+	r.write("south/app.csv.1.gz", "")
+	packing := r.appendTo("south/app.csv.1.gz")
+	defer packing.Close()
+	r.look(0)
+	r.want("1,a", "2,b")
+}

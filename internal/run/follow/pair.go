@@ -183,7 +183,9 @@ func (p *pairing) settleDeleted(f *file, own []int) (bool, error) {
 		return false, err
 	}
 	for _, other := range p.related(stemOf(f.Path)) {
-		if p.isUnsettled(other) && !other.isReadable() {
+		if !areOfOneLog(other.Real, f.Real) {
+			continue
+		} else if p.isUnsettled(other) && !other.isReadable() {
 			p.wait(f, "")
 			return false, nil
 		} else if f.place >= 0 || other.id == 0 && other.inspect(p.now(), p.Text) != nil {
@@ -238,7 +240,7 @@ func (p *pairing) mayBeCopy(f *file) (bool, error) {
 		isTwin := fileformat.UncompressedName(f.Path) == fileformat.UncompressedName(other.Path)
 		// A new log takes the name of the old one, which no copy does.
 		isNextLog := other.Path == f.Path || isNamedAfter(other.Real, f.Real) && !isNamedAfter(f.Real, other.Real)
-		if other.Info.Size() == 0 || other.isDeleted() || isNextLog {
+		if other.Info.Size() == 0 || other.isDeleted() || isNextLog || f.size() == 0 && !areOfOneLog(other.Real, f.Real) {
 			continue
 		} else if other.id == 0 && other.inspect(p.now(), p.Text) != nil || other.Partition != f.Partition && other.finished {
 			continue

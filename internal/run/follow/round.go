@@ -242,7 +242,9 @@ func (r *round) noteMissing() {
 		listed[f.Real] = f
 	}
 	for i, s := range r.next.Streams {
-		if r.claimed[i] != nil {
+		if f := r.claimed[i]; f != nil && f.isDeleted() && !f.hasWriter && s.Stamp == f.stamp() { // it can get no more
+			s.Missing = cmp.Or(s.Missing, r.now().UTC())
+		} else if f != nil {
 			s.Missing = time.Time{}
 		} else if s.Missing.IsZero() {
 			// Some writers close their log after each line. If it was rotated while nobody had it open, it may have had more.
