@@ -60,6 +60,7 @@ type receiptBook struct {
 
 	mu   sync.Mutex
 	file *os.File // the open load's
+	path string   // of that file
 	used bool     // it has a receipt
 }
 
@@ -125,14 +126,22 @@ func (b *receiptBook) read() (all []receipt) {
 	return all
 }
 
-// begin starts the file of a load that has begun.
+// begin starts the file of a load that has begun. That gets its name only once it is locked, or another command's
+// settle could take the load for abandoned.
 func (b *receiptBook) begin(load string) {
 	if b.used = false; !b.resumable() || load != filepath.Base(load) {
 		return
 	}
-	if b.file, _ = os.OpenFile(b.prefix+load, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); b.file != nil {
-		_ = unix.Flock(int(b.file.Fd()), unix.LOCK_EX)
+	draft, err := os.CreateTemp(filepath.Dir(b.prefix), "draft")
+	if err != nil {
+		return
 	}
+	b.file, b.path = draft, draft.Name()
+	if unix.Flock(int(draft.Fd()), unix.LOCK_EX) != nil || os.Rename(b.path, b.prefix+load) != nil {
+		b.end(false)
+		return
+	}
+	b.path = b.prefix + load
 }
 
 // add does not sync, and passes over errors: a receipt that is lost costs one conversion.
@@ -151,7 +160,7 @@ func (b *receiptBook) add(r receipt) {
 func (b *receiptBook) end(keep bool) {
 	if b.file != nil {
 		if !keep {
-			os.Remove(b.file.Name())
+			os.Remove(b.path)
 		}
 		b.file.Close()
 		b.file = nil
