@@ -36,7 +36,7 @@ Several costs grow with the backlog, and are paid at the lead for each job.
 
 `braid doctor` warns of a backlog, and of a site that did not count its loads in time. A read that runs out of time after the log's leader has answered no longer blames the voters.
 
-[The journal](../recovering-from-a-backlog.md) has the options, the measurements and what still grows.
+[The journal](../recovering-from-a-backlog.md) has the options, the measurements and what still grows. They do not yet show that a large site returns to its calm speed.
 
 What it costs: while a site has a backlog, its seals, its debts' summary and its answers to barriers wait for the merges, and so do listings.
 A job that has had no cut for five minutes after its site published, as one that waits for a debt, starts again when that wait ends. No stored format has changed.
