@@ -1174,7 +1174,7 @@ Seed 86002 has not been played again, and only the first of these has been mende
 - **The check's own fault.** A site of two nodes had gone on with one voter, and that disk was wiped before the other had caught up. So the wait was due, and the check said so. But it forwent only the tables that its clients had loaded, and not those of the lab, so four jobs went on waiting.
 - Two sorts outlasted a siege with one link cut, as in seed 83008. The crowded cores are the likely cause, which was not traced.
 - Three reverts were refused because a site did not answer. The judge allows no such refusal.
-- A job failed since it had to start again after rows that it had pinned were replaced. The judge knows no cause for that.
+- A job failed since it had to start again after rows that it had pinned were replaced. Its cut had gone with that lost log while a revert was under way. The judge does not count that as a cause.
 - A partial job named a site as behind that had loaded its date.
 
 No run has reached `demand_wait`, which comes after the loss of a whole site. Its message was only seen on a cluster of three nodes.

@@ -5,11 +5,11 @@ package voter
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/base/ctxtime"
@@ -163,10 +163,12 @@ func (l *SiteLog) replaceVoters(ctx context.Context) error {
 }
 
 // newestCopy needs an answer from every live node, since one that is silent may be in the middle of a succession.
+// One that has no seat, and answers that it runs no log at all, must not hold the site up.
 func (l *SiteLog) newestCopy(ctx context.Context) (piece.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	m := l.voter.mesh
+	memberList, _ := l.voter.known()
 	best, newest := m.Self(), int64(0)
 	var mu sync.Mutex
 	var asking errgroup.Group
@@ -177,10 +179,11 @@ func (l *SiteLog) newestCopy(ctx context.Context) (piece.Node, error) {
 			defer mu.Unlock()
 			if err == nil && *revision > newest {
 				best, newest = node, *revision
-			} else if err != nil {
-				return fmt.Errorf("ask %s for its copy: %w", node, err)
 			}
-			return nil
+			if connect.CodeOf(err) == connect.CodeUnimplemented && !slices.Contains(memberList.nodes(), node) {
+				return nil
+			}
+			return err
 		})
 	}
 	err := asking.Wait()
