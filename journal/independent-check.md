@@ -1169,11 +1169,11 @@ They played 9e71ff1b with [the stricter check](changed-tests/logs-16.md). Both s
 | 86001 | `shippers`, `alone`, `dark-loads`, `restore` | 27 | 363 | Passed, with 4 wipes. Nothing was forgone, and no job lacked a lot after the restore |
 | 86002 | `--heal`, with nothing else | 43 | 587 | **Failed,** in five ways, so its later steps were not played. All 93 outputs were right |
 
-Seed 86002 has not been played again, and only the first of these has been mended:
+Seed 86002 has not been played again, and only two of these have been mended:
 
 - **The check's own fault.** A site of two nodes had gone on with one voter, and that disk was wiped before the other had caught up. So the wait was due, and the check said so. But it forwent only the tables that its clients had loaded, and not those of the lab, so four jobs went on waiting.
 - Two sorts outlasted a siege with one link cut, as in seed 83008. The crowded cores are the likely cause, which was not traced.
-- Three reverts were refused because a site did not answer. The judge allows no such refusal.
+- Three reverts were refused because a site did not answer. That was [M7055](bugs/M7055.md), which has been mended too.
 - A job failed since it had to start again after rows that it had pinned were replaced. Its cut had gone with that lost log while a revert was under way. The judge does not count that as a cause.
 - A partial job named a site as behind that had loaded its date.
 
