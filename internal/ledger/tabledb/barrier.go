@@ -56,7 +56,7 @@ func (h History) Whole() (Whole, error) { return Whole{h}, h.needPause(h.Grants.
 // WholeInReach is Whole for a change that goes on without the sites that do not answer, other than some that it needs.
 // The version must come from Txn.History within a change.
 func (h History) WholeInReach(needed ...piece.Site) (Whole, error) {
-	err := cmp.Or(h.needPauseAt(needed...), h.barrier.needPauseInReach(h))
+	err := cmp.Or(h.barrier.needPauseInReach(h), h.needPauseAt(needed...)) // in this order, all are asked at once
 	return Whole{h}, err
 }
 
@@ -124,6 +124,9 @@ func (b *Barrier) Update(ctx context.Context, change func(*Txn) error) (err erro
 		silent, err := b.await(core.ApartFromCall(ctx), need)
 		if err != nil {
 			return err
+		} else if own := b.ledger.Self.Node().Site(); !need.orExcuse && slices.Equal(silent, []piece.Site{own}) {
+			// This node is up, so its site is only slow or choosing a lead, and the client asks again.
+			return fmt.Errorf("site %s has yet to publish its loads of table %s: %w", own, need.table, core.ErrUnavailable)
 		} else if len(silent) > 0 && !need.orExcuse {
 			return fmt.Errorf("%w: site %s did not answer, and may have loads of table %s that it has not reported; nothing was changed. "+
 				"Try again when it is back or, if it is gone for good, after `braid remove %[2]s --force`", core.ErrInvalid, silent[0], need.table)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"braid/internal/base/piece"
+	"braid/internal/lab/tier"
 	"braid/internal/ledger/core"
 	"braid/internal/ledger/kv"
 	"braid/internal/ledger/tabledb"
@@ -151,4 +152,15 @@ func TestATailOfLargeRecordsIsPublishedInParts(t *testing.T) {
 	ok(0, c.b.Log.Batches().Make(c.ctx, keepSplits, s.Table, tabledb.Alike(s.Table, s.Unpublished())[0]))
 	ok(0, c.b.Log.Publisher.Flush(c.ctx, id))
 	c.same(c.published(), loads+4)
+}
+
+// M7055.
+func TestARevertIsNotRefusedBecauseItsOwnSiteIsSlow(t *testing.T) {
+	tier.Slow(t)
+	c := newCluster(t)
+	c.answering(c.b)
+	fix := c.replaceAtA()
+	c.same(errors.Is(errOf(c.a.Revert(c.ctx, "t", fix, "a/0", true)), core.ErrUnavailable), true)
+	c.answering(c.a)
+	ok(c.a.Revert(c.ctx, "t", fix, "a/0", true))
 }
