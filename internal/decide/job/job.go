@@ -260,12 +260,12 @@ func (d *Driver) advance(review bool) {
 		if st.IsNeeded() && !d.planning.isStale() && (!st.IsFed() || d.lacksSlices(st) || d.watch.DarkSite(st) != "") && st.InputIsFinal() {
 			d.feed(st)
 		}
-		d.planning.look(st, len(stages) > 1)
+		d.planning.look(st, stages)
 		if st.IsFed() && st.UnderWay() && !d.planning.isStale() {
 			if cut, ok := d.proposer.Cut(st); ok {
 				if d.note(d.rules.Cut(st, cut)); st.IsCut() && st.Open() == 0 {
 					d.tellEarly(st)
-					d.planning.look(st, len(stages) > 1) // it may be final now, and the next stage must not be fed before the planner knows
+					d.planning.look(st, stages) // it may be final now, and the next stage must not be fed before the planner knows
 				}
 			}
 		}

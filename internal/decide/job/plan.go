@@ -39,15 +39,17 @@ func (p *planning) ask() map[piece.ID]piece.Observed {
 	return maps.Clone(p.observed)
 }
 
-// look observes what there is to see of a stage, which may have others beside it in the plan.
-func (p *planning) look(st *rules.Stage, others bool) {
+// look observes what there is to see of one of the plan's stages.
+func (p *planning) look(st *rules.Stage, all []*rules.Stage) {
 	seen, known := p.observed[st.Spec().ID]
 	switch {
 	case st.IsFinal() && !st.IsOutput() && !seen.Reduced:
 		p.observeParts(st, seen)
+	case st.IsFinal() && seen.Reduced && len(seen.Summaries) == 0:
+		p.observeLateSummaries(st, seen, all)
 	case !st.IsFed() || !st.UnderWay() || st.IsCut() && st.Open() == 0:
 	case route.Unsampled(st) == 0 && (!known || p.foreseen[st.Spec().ID]):
-		p.observeSides(st, others)
+		p.observeSides(st, len(all) > 1)
 	case !known && !st.IsCut() && !st.Spec().Single && !p.glimpsed[st.Spec().ID]:
 		p.foreseeSkew(st)
 	}
@@ -57,20 +59,35 @@ func (p *planning) look(st *rules.Stage, others bool) {
 const mostSummaries = 16
 
 func (p *planning) observeParts(st *rules.Stage, seen piece.Observed) {
-	seen.Reduced = true
-	parts := 0
+	seen.Reduced, seen.Summaries = true, summariesOf(st)
 	for g := range st.Groups() {
 		part, _ := g.Part()
 		seen.Rows, seen.Bytes = seen.Rows+part.Rows, seen.Bytes+part.File.Size
-		if part.Summary != "" && len(seen.Summaries) < mostSummaries {
-			seen.Summaries = append(seen.Summaries, part.Summary)
-		}
-		parts++
-	}
-	if len(seen.Summaries) < parts {
-		seen.Summaries = nil
 	}
 	p.observe(st, seen)
+}
+
+// summariesOf gives one for each part, or none.
+func summariesOf(st *rules.Stage) (summaries []string) {
+	for g := range st.Groups() {
+		part, _ := g.Part()
+		if summaries = append(summaries, part.Summary); part.Summary == "" || len(summaries) > mostSummaries {
+			return nil
+		}
+	}
+	return summaries
+}
+
+// observeLateSummaries is for a part that a receiver reported before its reducer, which alone knows its summary.
+// The summaries can spare a reader only its map, so they come too late once one has finished that.
+func (p *planning) observeLateSummaries(st *rules.Stage, seen piece.Observed, all []*rules.Stage) {
+	hasRead := func(later *rules.Stage) bool {
+		asSide, whole := rules.Reads(later.Spec(), st.Spec().ID)
+		return (asSide || whole) && later.IsCut() && later.Open() == 0
+	}
+	if seen.Summaries = summariesOf(st); len(seen.Summaries) > 0 && !slices.ContainsFunc(all, hasRead) {
+		p.observe(st, seen)
+	}
 }
 
 // observeSides goes by the stage's whole sample.
@@ -120,7 +137,8 @@ func (p *planning) observation(stage piece.ID) order.Observation {
 
 // recall takes an earlier driver's observation. A site's disk may have outlived the ledger, so it may be of another pin, with other values.
 func (p *planning) recall(o order.Observation) {
-	if !p.observed[o.Stage].Reduced && (len(o.Summaries) == 0 || o.Pin == p.pin) {
+	known := p.observed[o.Stage]
+	if (!known.Reduced || len(known.Summaries) < len(o.Summaries)) && (len(o.Summaries) == 0 || o.Pin == p.pin) {
 		p.observed[o.Stage] = o.Observed
 	}
 }

@@ -41,6 +41,44 @@ func TestAStageThatWaitsForValuesIsNotFedBeforeThePlannerHasThem(t *testing.T) {
 	t.Error("the planner is not told that the stage is reduced")
 }
 
+func TestValuesReachThePlannerThoughAReceiverReportedTheirPartFirst(t *testing.T) {
+	for _, fedMeanwhile := range []bool{false, true} {
+		plan := []piece.Stage{stage, lookup}
+		d := job.New(job.Config{
+			Self: "a", Atlas: newConversation().atlas, Small: true, Options: job.Options{Rule: place.Priced},
+			Holders: map[string][]piece.Site{"t": {"a"}},
+		}, 0)
+		d.Decide(0)
+		d.Planned(plan)
+		memo := d.Decide(0).Orders[0].Memo
+		holding := func(summary string) order.Report {
+			part := order.HeldPart{File: piece.File{Size: 9}, Rows: 1, Summary: summary}
+			return order.Report{Holdings: []order.Holding{{Layout: memo.Layouts[0].ID, Run: 7, Parts: []order.HeldPart{part}}}}
+		}
+		var told piece.Observed
+		settle := func() {
+			for out := d.Decide(0); out.Plan != nil; out = d.Decide(0) {
+				told = out.Plan[stage.ID]
+				d.Planned(plan)
+			}
+		}
+		mapped := order.Progress{Feed: memo.Feeds[0].ID, Mapped: 1, Batches: 1, Run: 7, Sample: shareOf(1, 1000)}
+		d.Reported("a", order.Report{Progress: []order.Progress{mapped}})
+		settle()
+		d.Reported("b", holding(""))
+		if told = d.Decide(0).Plan[stage.ID]; !told.Reduced {
+			t.Fatal("the planner is not told that the stage is reduced")
+		}
+		if d.Planned(plan); fedMeanwhile {
+			settle()
+		}
+		d.Reported("a", holding("2027-01-04"))
+		if settle(); !slices.Equal(told.Summaries, []string{"2027-01-04"}) || told.Rows != 1 {
+			t.Errorf("the planner is told %+v; the reader was fed meanwhile: %v", told, fedMeanwhile)
+		}
+	}
+}
+
 func TestTheCallerHearsOnceOfAnOutputThatIsReducedAndNotYetCopied(t *testing.T) {
 	c := newConversation()
 	for _, step := range [][]string{{"drive"}, {"mapped", "a", "1"}, {"mapped", "b", "2"}} {
