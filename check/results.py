@@ -2,6 +2,7 @@
 
 A test that has passed need not be played again on the same code. One that has failed stays failed, however often it is
 played, until that hash changes. Failures are kept under their old hashes too, so going back to such code does not clear them.
+Any edit changes the hash, so a failure also stands on all later code until journal/failures.md names its cause and its fix.
 """
 
 import hashlib
@@ -74,6 +75,12 @@ class Results:
         """None if the test has not been played on this very code."""
         found = [outcome.passed for outcome in self.outcomes if (outcome.test, outcome.digest) == (test, digest)]
         return all(found) if found else None
+
+    def unexplained(self, accounts: Path) -> list[Outcome]:
+        """The failures that have no row with a cause and a fix in a table in Markdown."""
+        rows = re.findall(r"(?m)^\| `(\S+)` \| (\w+) \|(.*)\|(.*)\|$", accounts.read_text() if accounts.exists() else "")
+        explained = {(test, digest) for test, digest, cause, fix in rows if cause.strip() and fix.strip()}
+        return [outcome for outcome in self.outcomes if not outcome.passed and (outcome.test, outcome.digest) not in explained]
 
     def seconds(self, test: str) -> int:
         """How long the test took on any code, or 0."""

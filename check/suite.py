@@ -2,7 +2,8 @@
 """Plays the Go tests under the race detector, and then the reproductions of bugs. `make test-all` runs it.
 
 A slow test is a Go package whose tests start real nodes, or a reproduction. Its outcome goes to .ci/results.txt, and the run
-fails if any outcome for this code is a failure, whether old or new. The other packages are always played, and never recorded.
+fails if any outcome for this code is a failure, whether old or new. So it does while journal/failures.md lacks the cause
+and the fix of a failure on any code. The other packages are always played, and never recorded.
 """
 
 import argparse
@@ -33,6 +34,9 @@ STARTS_NODES = {"braid/internal/lab/cluster", "braid/internal/ledger/voter"}
 PARTS = {"cmd/braid": 3, "internal/node": 3}
 # Packages that are not recorded have no known length. These are the longest of them.
 LONG = {"internal/plan", "internal/kernel", "internal/mesh", "internal/ledger"}
+ACCOUNTS = "journal/failures.md"
+# Any other flag in GOFLAGS, such as -short, -run or -overlay, could change what a test does under the same hash.
+HARMLESS_FLAGS = {"buildvcs", "mod", "modcacherw", "p", "trimpath"}
 
 
 @dataclass(frozen=True)
@@ -124,6 +128,27 @@ def longest_first(packages: list[Test], results: Results) -> list[Test]:
     return sorted(packages, key=lambda test: (test.name.partition("#")[0] not in {*LONG, *PARTS}, -results.seconds(test.name)))
 
 
+def harmless(go_flags: str) -> str:
+    """The value for GOFLAGS. It is never empty, since Go would then take the one that `go env -w` has stored."""
+    return " ".join(flag for flag in go_flags.split() if flag.lstrip("-").partition("=")[0] in HARMLESS_FLAGS) or "-tags="
+
+
+def prepare() -> None:
+    """Has the tests run this checkout's code in full, whatever the caller has built or set."""
+    go_flags = subprocess.run(["go", "env", "GOFLAGS"], check=True, text=True, stdout=subprocess.PIPE).stdout
+    os.environ.update(GOFLAGS=harmless(go_flags), BRAID=str(ROOT / "bin/braid"), BRAID_NEED_TOOLS="1")
+    os.environ["PATH"] = f"{ROOT}/bin/tools:{ROOT}/bin/tools/python/bin:{os.environ['PATH']}"
+    os.chdir(ROOT)
+    subprocess.run(["go", "build", "-o", "bin/braid", "./cmd/braid"], check=True)
+
+
+def report_unexplained(results: Results) -> bool:
+    missing = results.unexplained(ROOT / ACCOUNTS)
+    for outcome in missing:
+        print(f"FAIL\t{ACCOUNTS} needs this row: | `{outcome.test}` | {outcome.digest} | its cause | its fix |", flush=True)
+    return bool(missing)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--only-new", action="store_true", help="do not play a slow test that has an outcome for this code")
@@ -131,6 +156,8 @@ def main() -> None:
     options = parser.parse_args()
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # a test that is interrupted has no outcome, so end before recording one
     tree, results = Tree(ROOT), Results(ROOT / ".ci/results.txt")
+    prepare()
+    report_unexplained(results)  # now too, so that the rows can be written while the tests run
     suite = Suite(results, options.logs or Path(tempfile.mkdtemp(prefix="braid-tests-")), options.only_new)
     heavy, light = ([reproduction_test(tree, path) for path in paths] for paths in reproductions.in_turns(reproductions.find()))
     turns = [(longest_first(package_tests(tree), results), PACKAGES_AT_ONCE), (heavy, REPRODUCTIONS_AT_ONCE), (light, REPRODUCTIONS_AT_ONCE)]
@@ -139,8 +166,9 @@ def main() -> None:
     failed = [name for tests, at_once in turns for name in suite.failures(tests, at_once)]
     for name in failed:  # again, since CI may keep only the end of its log
         print("failed:", name)
+    unexplained = report_unexplained(results)
     print(f"suite: {len(names) - len(failed)} passed, {len(failed)} failed")
-    sys.exit(bool(failed))
+    sys.exit(bool(failed) or unexplained)
 
 
 if __name__ == "__main__":

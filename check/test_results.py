@@ -9,6 +9,7 @@ import unittest
 from pathlib import Path
 
 import suite
+from bugs import reproductions
 from results import Results, Tree
 
 FILES = {
@@ -89,6 +90,18 @@ class Checkout(unittest.TestCase):
             (self.root / name).write_text(FILES[name])
             self.assertFalse(self.run_suite(passes=True))
 
+    def test_a_failure_needs_its_cause_and_its_fix_on_any_later_code(self):
+        self.run_suite(passes=False)
+        row, accounts = f"| `internal/node` | {self.digest()} |", self.root / "journal.md"
+        self.change("go.mod")
+        self.run_suite(passes=True)
+        for text, missing in {
+            "": 1, f"{row} | a lock |": 1, f"{row} a race | |": 1, "| `internal/node` | 0123 | a race | a lock |": 1,
+            f"{row} a race | a lock |": 0,
+        }.items():  # fmt: skip
+            accounts.write_text(text + "\n")
+            self.assertEqual(len(Results(self.root / ".ci/results.txt").unexplained(accounts)), missing, text)
+
     def test_a_failure_outweighs_an_earlier_pass(self):
         self.assertTrue(self.run_suite(passes=True))
         self.assertFalse(self.run_suite(passes=False, only_new=False))
@@ -111,3 +124,17 @@ class Parts(unittest.TestCase):
         for name in [*names, "FuzzUnlisted"]:
             flags = (flag.partition("=") for (flag,) in suite.divide(names, 3))
             self.assertEqual(sum(bool(re.search(pattern, name)) == (kind == "-run") for kind, _, pattern in flags), 1, name)
+
+
+class Flags(unittest.TestCase):
+    def test_no_flag_of_the_callers_can_shorten_a_test(self):
+        self.assertEqual(suite.harmless("-short --run=X -buildvcs=false -exec=true -test.short -p=2"), "-buildvcs=false -p=2")
+        self.assertEqual(suite.harmless("-short"), "-tags=")
+
+
+class Signs(unittest.TestCase):
+    def test_a_bug_in_go_shows_only_in_its_own_way(self):
+        showing = [path for path in reproductions.find() if path.suffix == ".go" and reproductions.status(path) in ("open", "a limit")]
+        for path in showing:
+            self.assertTrue(reproductions.sign_of(path), f"{path} lacks its comment")
+            self.assertEqual(reproductions.outcome(path, 1, "=== RUN   TestBug\npanic: nil map\n--- FAIL: TestBug"), "BROKE", path)

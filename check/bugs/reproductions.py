@@ -69,11 +69,18 @@ def command(path: Path, scratch: Path) -> list[str]:
     return ["go", "test", *flags, f"-run=^TestBug{name(path)}([^0-9]|$)", f"./{package(path)}"]
 
 
+def sign_of(path: Path) -> str | None:
+    """The pattern of what a reproduction in Go prints when its bug shows. One that is expected to show must have it."""
+    found = re.search(r"(?m)^// Shows as: (.+)$", path.read_text())
+    return found[1] if found else None
+
+
 def outcome(path: Path, code: int, text: str) -> str:
     if path.suffix == ".py":
         return "right" if code == 0 else "BUG" if code == 1 and re.search(r"(?m)^BUG: ", text) else "BROKE"
     if "--- FAIL: TestBug" in text or (code and "=== RUN" in text):
-        return "BUG"
+        sign = sign_of(path)
+        return "BUG" if (re.search(sign, text) if sign else "BUG" not in EXPECTED[status(path)]) else "BROKE"
     return "right" if code == 0 and "--- PASS: TestBug" in text else "BROKE"
 
 

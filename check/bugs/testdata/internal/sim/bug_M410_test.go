@@ -16,3 +16,5 @@ func TestBugM410JobsThatOnlyJustFitAloneAllFinish(t *testing.T) {
 		}
 	}
 }
+
+// Shows as: -margin 0\.8 -seed \d+

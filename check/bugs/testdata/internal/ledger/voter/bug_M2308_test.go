@@ -15,3 +15,5 @@ func TestBugM2308(t *testing.T) {
 		}
 	}
 }
+
+// Shows as: one site has half of the votes

@@ -12,3 +12,5 @@ func TestBugM925(t *testing.T) {
 	w.write("scans/c.csv", "id,İl\n3,Rize\n")
 	w.counts(countScans, 3)
 }
+
+// Shows as: have one name in lower case
