@@ -15,6 +15,7 @@
 | Test | Change |
 |---|---|
 | `awaitCopied`, `TestACopySurvivesFaults` | The rest of 5 s is gone. After the last fault, jobs now follow each other until the copy is whole ([M7450](../bugs/M7450.md)) |
+| `TestBraidChoosesKeysAndJoinsTheirFamilies` | It had the same rest. A move to other homes still yields to jobs, by design, so after a job that fell short it waits for the next slice to be made (`awaitMoved`). Its assertions are the same |
 | `TestAStagingTableIsMadeAtTheHomesOfItsInput` | Its links have 20 Mbps again ([M7451](../bugs/M7451.md)) |
 | The pacer's model | It can let a burst through. That is off in the older tests |
 | `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` | It harms every block and not just the first, which may be a gap. It demands the same error ([M6008](../bugs/M6008.md)) |

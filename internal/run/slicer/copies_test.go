@@ -54,10 +54,25 @@ func (c cluster) awaitDoctor(pattern string) {
 // awaitCopied waits until so many sides of a job read nothing but copies. Every job that it tries must give the right rows.
 func (c cluster) awaitCopied(sql string, sides int) {
 	c.t.Helper()
+	c.awaitCopiedBetween(sql, sides, func(int) {})
+}
+
+// awaitMoved is awaitCopied for copies that may be moving to other homes. That is no repair, and is meant to yield to
+// users' jobs. So after a job that found a slice astray, the next one waits until another slice has been made.
+func (c cluster) awaitMoved(sql string, sides int) {
+	c.t.Helper()
+	c.awaitCopiedBetween(sql, sides, func(made int) { c.awaitLogged("a slice is made", made+1) })
+}
+
+// awaitCopiedBetween calls a function after each job that fell short, with the number of slices made before that job.
+func (c cluster) awaitCopiedBetween(sql string, sides int, between func(made int)) {
+	c.t.Helper()
 	labtest.Eventually(c.t, func() error {
+		made := c.logged("a slice is made")
 		if text := c.Do("b", "explain", sql); strings.Count(text, "reads the copy of") != sides || strings.Contains(text, "the rest") {
 			return fmt.Errorf("not all is copied:\n%s", text)
 		} else if share := c.covered(c.Submit("b", sql)); share != 1 { // a slice may be astray, and about to be made again
+			between(made)
 			return fmt.Errorf("copies had %v of the job's input", share)
 		}
 		return nil
@@ -147,10 +162,10 @@ func TestBraidChoosesKeysAndJoinsTheirFamilies(t *testing.T) {
 	for _, table := range [][2]string{{"scans", "parcel"}, {"bookings", "number"}} {
 		c.Do("a", "declare", table[0], "--copy-by", table[1])
 	}
-	c.awaitCopied(join, 2)
+	c.awaitMoved(join, 2)
 	c.awaitLogged("a copy moves to the homes", 1)
 	c.awaitLogged("a slice is made", 3)
-	c.awaitCopied(join, 2)
+	c.awaitMoved(join, 2)
 
 	c.Do("a", "declare", "scans", "--end-copy-by")
 	c.Do("a", "declare", "bookings", "--end-copy-by")
@@ -158,7 +173,7 @@ func TestBraidChoosesKeysAndJoinsTheirFamilies(t *testing.T) {
 	c.awaitDoctor(`(?s)a copy of bookings by number would spare.*a copy of scans by parcel would spare`)
 	c.Do("a", "policy", "--copies", "auto")
 	load()
-	c.awaitCopied(join, 2)
+	c.awaitMoved(join, 2)
 	c.awaitDoctor("scans is copied by parcel")
 	if moves := c.logged("a copy moves to the homes"); moves != 1 {
 		t.Errorf("copies moved %d times, although their join was known when they began again", moves)
