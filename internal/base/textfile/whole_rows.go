@@ -19,14 +19,16 @@ import (
 // mostQuotedLines is more than any value in a log has.
 const mostQuotedLines = 1000
 
-// A Cut says how much of a growing file can be loaded. A bad line counts as a whole row, since no more bytes can mend it.
+// A Cut says how much of a growing file can be loaded. A bad line counts as a whole row, since no more bytes can mend
+// it.
 type Cut struct {
 	// Header is the offset of the first row, and End that of the end of the last whole one. A copy of later rows
 	// must begin with the bytes before Header. If there is no whole row, End is zero.
 	Header, End int64
 	// RestIsBroken says that what follows End is an unended line which would give no row, were the file to end there.
 	RestIsBroken bool
-	// IsStuck says that rows may follow End which cannot be loaded yet, as in a JSON array or after a quote that stays open.
+	// IsStuck says that rows may follow End which cannot be loaded yet, as in a JSON array or after a quote that stays
+	// open.
 	IsStuck bool
 	// DoublesQuotes says that some value has shown how quotes are escaped.
 	DoublesQuotes bool

@@ -2,8 +2,9 @@ package tabledb
 
 // This file tells a follower which bytes of its files the site has. See journal/following-by-ranges.md.
 //
-// A follower loads copies of a file's new rows, and each copy's fingerprint says which bytes it has. A file that any other
-// command has loaded stands for its own first bytes. The site only finds the candidates, since it has hashes and no files.
+// A follower loads copies of a file's new rows, and each copy's fingerprint says which bytes it has. A file that any
+// other command has loaded stands for its own first bytes. The site only finds the candidates, since it has hashes
+// and no files.
 
 import (
 	"cmp"
@@ -200,7 +201,8 @@ func (q Inquiry) lostIn(ctx context.Context, t Table, offer Offer, site piece.Si
 	return lost, err
 }
 
-// joinParts keeps the answer as short as the list of files. A lost part stays by itself, since only its very bytes heal it.
+// joinParts keeps the answer as short as the list of files. A lost part stays by itself, since only its very bytes
+// heal it.
 func joinParts(files []KnownFile) (joined []KnownFile) {
 	partOf := func(f KnownFile) Part { return *cmp.Or(f.Fingerprint.Part, new(Part)) }
 	slices.SortStableFunc(files, func(a, b KnownFile) int {

@@ -2,9 +2,10 @@ package tabledb
 
 // This file records what a follower lacks, so that jobs wait while it is behind or dead.
 //
-// A follower keeps a standby open: an announcement (announce.go) without partitions. No job waits for that, but it holds
-// the site's watermark where it began, and it leaves a debt for the followed folders if nobody renews it. After each round
-// the follower opens another. It has a loader's name to itself, so it also says which of that name's debts still stand.
+// A follower keeps a standby open: an announcement (announce.go) without partitions. No job waits for that, but it
+// holds the site's watermark where it began, and it leaves a debt for the followed folders if nobody renews it. After
+// each round the follower opens another. It has a loader's name to itself, so it also says which of that name's debts
+// still stand.
 
 import (
 	"context"

@@ -2,8 +2,9 @@ package follow
 
 // This file loads the copies in the batches' folders, and deletes each once the site has its rows.
 //
-// A copy that the site refuses stays in its folder, and the jobs of its partition wait as after any failed load. The others
-// go on. Such a batch is held: it is tried again when the follower starts, and when one of its copies has changed.
+// A copy that the site refuses stays in its folder, and the jobs of its partition wait as after any failed load. The
+// others go on. Such a batch is held: it is tried again when the follower starts, and when one of its copies has
+// changed.
 
 import (
 	"cmp"
@@ -27,8 +28,9 @@ import (
 	"braid/internal/run/load"
 )
 
-// A batch has its copies in these folders: those that are new whatever they resemble, since the follower has seen them
-// come; those that the site must judge, as it must the files from before the first start; and those that heal lost rows.
+// A batch has its copies in these folders: those that are new whatever they resemble, since the follower has seen
+// them come; those that the site must judge, as it must the files from before the first start; and those that heal
+// lost rows.
 const newFolder, foundFolder, lostFolder = "new", "found", "lost"
 
 // These files lie in a batch's folder, beside the folders of copies. The first marks a batch that is held.
@@ -150,7 +152,8 @@ func stampOf(copies []*pendingCopy) (sum uint64) {
 	return sum
 }
 
-// loadBatches loads the last batch if that is still there, and the held ones that this run has not tried as they are now.
+// loadBatches loads the last batch if that is still there, and the held ones that this run has not tried as they are
+// now.
 func (f *follower) loadBatches(ctx context.Context) error {
 	batches, err := f.batches()
 	copies, failed := f.pendingCopies()
@@ -159,7 +162,8 @@ func (f *follower) loadBatches(ctx context.Context) error {
 	}
 	req := new(api.LoadedFilesRequest)
 	for _, c := range copies {
-		req.Files = append(req.Files, &api.FollowedFile{Partition: c.Partition, Paths: f.pathsOfCopy(c), FirstRow: c.FirstRow})
+		asked := &api.FollowedFile{Partition: c.Partition, Paths: f.pathsOfCopy(c), FirstRow: c.FirstRow}
+		req.Files = append(req.Files, asked)
 	}
 	known, err := f.askInEpoch(ctx, req, f.state.Streams)
 	if err != nil {
@@ -193,7 +197,8 @@ func (f *follower) fileOf(c *pendingCopy) string {
 	return cmp.Or(c.Real, c.Path)
 }
 
-// dropIfLoaded deletes a copy if another command has loaded its rows since it was made, or has replaced its file with a correction.
+// dropIfLoaded deletes a copy if another command has loaded its rows since it was made, or has replaced its file with
+// a correction.
 func (f *follower) dropIfLoaded(c *pendingCopy, known *knowledge) (isDropped bool, _ error) {
 	paths, place := f.pathsOfCopy(c), f.placeOf(c.Stream)
 	like := known.like(c.Partition, c.FirstRow, paths)
@@ -220,7 +225,8 @@ func (f *follower) dropIfLoaded(c *pendingCopy, known *knowledge) (isDropped boo
 	return true, os.Remove(c.path)
 }
 
-// originalOf finds the file that a copy is of, under whatever name it has in its folder now. It gives nil if there is none.
+// originalOf finds the file that a copy is of, under whatever name it has in its folder now. It gives nil if there is
+// none.
 func (f *follower) originalOf(c *pendingCopy, s stream) (*file, error) {
 	folder := filepath.Dir(s.Path)
 	entries, err := os.ReadDir(folder)
@@ -230,7 +236,7 @@ func (f *follower) originalOf(c *pendingCopy, s stream) (*file, error) {
 		if err != nil || !info.Mode().IsRegular() || !isNamedAfter(path, s.Path) {
 			continue
 		}
-		whole := &file{Found: load.Found{Path: path, Real: path, Partition: c.Partition, Info: info, Format: s.Format}, formerPath: c.Real}
+		whole := &file{Found: s.foundAt(path, info), formerPath: c.Real}
 		if whole.inspect(f.now(), f.Text) != nil {
 			continue
 		} else if continues, _ := whole.continues(s); continues {
@@ -269,16 +275,20 @@ func (f *follower) loadBatch(ctx context.Context, batch string, copies []*pendin
 		delete(f.tried, batch)
 		return os.RemoveAll(batch)
 	}
-	f.Warn("the follower goes on, and keeps its copies of those rows in " + batch + "; correct or delete the bad one there")
+	f.Warn("the follower goes on, and keeps its copies of those rows in " + batch +
+		"; correct or delete the bad one there")
 	f.tried[batch] = stampOf(held)
 	return create(filepath.Join(batch, heldMark), func(io.Writer) error { return nil })
 }
 
-// mostRefusals ends the search for a batch's sound copies, which takes a load for each bad one. So many are more likely a wrong flag.
+// mostRefusals ends the search for a batch's sound copies, which takes a load for each bad one. So many are more
+// likely a wrong flag.
 const mostRefusals = 8
 
 // loadCopies loads as many of some copies as the site takes, and gives those that it refuses.
-func (f *follower) loadCopies(ctx context.Context, spec load.Spec, copies []*pendingCopy, at *api.SiteMoment) (held []*pendingCopy, _ error) {
+func (f *follower) loadCopies(
+	ctx context.Context, spec load.Spec, copies []*pendingCopy, at *api.SiteMoment,
+) (held []*pendingCopy, _ error) {
 	for left, refusals := [][]*pendingCopy{copies}, 0; len(left) > 0; left = left[1:] {
 		group := left[0]
 		if len(group) == 0 || refusals >= mostRefusals {
@@ -318,14 +328,17 @@ func suspects(err error, copies []*pendingCopy) (bad []*pendingCopy, rest [][]*p
 	} else if len(byPartition) == 1 {
 		return copies, nil
 	}
-	for _, partition := range slices.Backward(slices.Sorted(maps.Keys(byPartition))) { // the newest is the likeliest to be sound
+	// The newest is the likeliest to be sound.
+	for _, partition := range slices.Backward(slices.Sorted(maps.Keys(byPartition))) {
 		rest = append(rest, byPartition[partition])
 	}
 	return nil, rest
 }
 
 // loadOnce gives the copies that it has not loaded, with the reason.
-func (f *follower) loadOnce(ctx context.Context, spec load.Spec, copies []*pendingCopy, at *api.SiteMoment) ([]*pendingCopy, error) {
+func (f *follower) loadOnce(
+	ctx context.Context, spec load.Spec, copies []*pendingCopy, at *api.SiteMoment,
+) ([]*pendingCopy, error) {
 	spec.Paths, spec.Originals = nil, map[string]load.Original{}
 	clock := max(f.now().UnixNano(), f.state.Clock+1)
 	for _, c := range copies {

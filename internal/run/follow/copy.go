@@ -67,7 +67,8 @@ func (f *file) header(text textfile.Options) ([]byte, error) {
 	return nil, nil
 }
 
-// A rest is what a file has beyond a stream. Its End is an offset in the file, and is the stream's own if no whole row follows.
+// A rest is what a file has beyond a stream. Its End is an offset in the file, and is the stream's own if no whole
+// row follows.
 type rest struct {
 	textfile.Cut
 	size int64
@@ -99,7 +100,8 @@ func (f *file) restOf(s stream, header []byte, text textfile.Options) (r rest, e
 // toTheEnd stands for any size.
 const toTheEnd = math.MaxInt64
 
-// advance extends a stream with the file's bytes up to an offset, or as many as there are. It leaves Head and Tail as they were.
+// advance extends a stream with the file's bytes up to an offset, or as many as there are. It leaves Head and Tail as
+// they were.
 func (f *file) advance(s stream, end int64, to io.Writer) (stream, error) {
 	var read tally
 	sum := s.sum()
@@ -142,7 +144,8 @@ func (f *file) described(s stream) (_ stream, err error) {
 	if s.Head, s.Tail, err = f.windows(s.Size); err != nil {
 		return s, err
 	}
-	// If the file was truncated and has grown again meanwhile, the copy has bytes of both. A large one cannot grow so fast.
+	// If the file was truncated and has grown again meanwhile, the copy has bytes of both. A large one cannot grow so
+	// fast.
 	if f.head = nil; s.Size > mostRehashed {
 		return s, nil
 	}

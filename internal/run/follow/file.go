@@ -25,7 +25,8 @@ import (
 const (
 	// window is how many of a stream's first and last bytes have a hash of their own. Fewer may be equal by chance.
 	window = 4 << 10
-	// mostRehashed is the size from which a file that only grows is known by those two, and is not read again in each round.
+	// mostRehashed is the size from which a file that only grows is known by those two, and is not read again in each
+	// round.
 	mostRehashed = 16 << 20
 	// settleFor is how long a file that nobody has open must have been unchanged to count as finished.
 	settleFor = 2 * time.Second
@@ -120,8 +121,9 @@ func identify(descriptor int, path string) (id uint64, born time.Time) {
 	return xxh3.HashString(fmt.Sprintln(about.Ino, about.Btime)), born
 }
 
-// inspect finds out whether the file is still being written. A lease shows that for the user's own files on a local disk. Any other
-// must have been left alone for longer and, if it is text, which may end anywhere, must have been renamed since.
+// inspect finds out whether the file is still being written. A lease shows that for the user's own files on a local
+// disk. Any other must have been left alone for longer and, if it is text, which may end anywhere, must have been
+// renamed since.
 func (f *file) inspect(now time.Time, text textfile.Options) error {
 	return f.with(func(opened *os.File) error {
 		if f.id, f.born = identify(int(opened.Fd()), ""); f.born.IsZero() {

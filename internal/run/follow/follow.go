@@ -1,8 +1,9 @@
-// Package follow keeps loading what appears in some folders: new files, and new lines of text files, through any log rotation.
+// Package follow keeps loading what appears in some folders: new files, and new lines of text files, through any log
+// rotation.
 //
-// Each round copies what is new into a batch folder of its own, and records in the same step how far it has read each file.
-// Then it loads that folder as any other. A load is safe to repeat, so after a crash the follower only has to load the batch again.
-// Four rules make each row count once, or hold the jobs that may read it:
+// Each round copies what is new into a batch folder of its own, and records in the same step how far it has read each
+// file. Then it loads that folder as any other. A load is safe to repeat, so after a crash the follower only has to
+// load the batch again. Four rules make each row count once, or hold the jobs that may read it:
 //
 //   - The site knows which bytes of which file it has, and the follower asks before it sends any (site.go).
 //   - A file is followed by its descriptor, wherever it is moved (opened.go). Its bytes decide only which new file
@@ -64,8 +65,8 @@ type follower struct {
 	reporter reporter
 	// tried has the stamp that each held batch had when it last failed.
 	tried map[string]uint64
-	// waits says since when each file that the last round passed over has been, and strays has what that round could not search.
-	// They are nil before the first round.
+	// waits says since when each file that the last round passed over has been, and strays has what that round could not
+	// search. They are nil before the first round.
 	waits  map[inode]time.Time
 	strays map[string]bool
 	// hasCompared says that this run has asked the site for what it lacks.

@@ -146,7 +146,8 @@ func gzipped(text []byte) []byte {
 	return packed.Bytes()
 }
 
-// A logger writes app.csv, and rotates it as logrotate does. It calls between after every step that a follower could see.
+// A logger writes app.csv, and rotates it as logrotate does. It calls between after every step that a follower could
+// see.
 type logger struct {
 	*rig
 	*rand.Rand
@@ -247,7 +248,8 @@ func TestEveryRowCountsOnceThroughRotationsAndCrashes(t *testing.T) {
 	}
 }
 
-// logrotate loses such a line, and so does the follower. If it took the line, the copy would be shorter than what it has, and pass for a new file.
+// logrotate loses such a line, and so does the follower. If it took the line, the copy would be shorter than what it
+// has, and pass for a new file.
 func TestALineThatComesBetweenACopyAndItsTruncationDoublesNothing(t *testing.T) {
 	r := newRig(t)
 	out := r.appendTo("app.csv")

@@ -166,7 +166,8 @@ func (w *world) rotate(l *modelLog) {
 	}
 }
 
-// lookAway stops the follower's rounds while a log leaves its folder. Mostly it keeps running, and so keeps the descriptor.
+// lookAway stops the follower's rounds while a log leaves its folder. Mostly it keeps running, and so keeps the
+// descriptor.
 func (w *world) lookAway(l *modelLog) (lookAgain func()) {
 	w.isDown = true
 	for range 2 {

@@ -1,6 +1,7 @@
 package follow
 
-// This file keeps text files open between rounds. So a log is read to its end even if it is rotated out of the folders, or deleted.
+// This file keeps text files open between rounds. So a log is read to its end even if it is rotated out of the
+// folders, or deleted.
 
 import (
 	"fmt"
@@ -102,13 +103,18 @@ func (all opened) reopen(streams []stream) {
 			id, _ := identify(unix.AT_FDCWD, path)
 			s, isWanted := wanted[id]
 			if info, err := entry.Info(); isWanted && err == nil && info.Mode().IsRegular() {
-				f := &file{Found: load.Found{Path: path, Real: path, Partition: s.Partition, Info: info, Format: s.Format}}
+				f := &file{Found: s.foundAt(path, info)}
 				if all.open(f) { // its new name need not say its format
 					all[f.inode()].found.Path = s.Path
 				}
 			}
 		}
 	}
+}
+
+// foundAt describes a file that may be the stream's, as a search would.
+func (s stream) foundAt(path string, info os.FileInfo) load.Found {
+	return load.Found{Path: path, Real: path, Partition: s.Partition, Info: info, Format: s.Format}
 }
 
 func (all opened) close(key inode) {

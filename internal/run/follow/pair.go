@@ -2,9 +2,10 @@ package follow
 
 // This file decides which of a file's bytes have been taken before.
 //
-// A rotation renames a file, copies and truncates it, or compresses it. A file continues a stream if it begins with all of
-// that, and is either the stream's own file or has taken the place of one that has just gone. Each stream is continued by
-// one file at most, so equal files all count. A file of which that cannot be told yet waits, and one of which it cannot be told at all is owed.
+// A rotation renames a file, copies and truncates it, or compresses it. A file continues a stream if it begins with
+// all of that, and is either the stream's own file or has taken the place of one that has just gone. Each stream is
+// continued by one file at most, so equal files all count. A file of which that cannot be told yet waits, and one of
+// which it cannot be told at all is owed.
 
 import (
 	"cmp"
@@ -34,8 +35,8 @@ type pairing struct {
 	counted map[string][]*file
 }
 
-// pair finds the streams of some files, and gives those that may be read. The file that a stream was last in has the first
-// claim to it, unless that has been deleted: a compressed file or a new version may have taken its place.
+// pair finds the streams of some files, and gives those that may be read. The file that a stream was last in has the
+// first claim to it, unless that has been deleted: a compressed file or a new version may have taken its place.
 func (r *round) pair(ctx context.Context, changed []*file) (ready []*file, err error) {
 	p := pairing{round: r, large: map[uint64][]int{}, byPath: map[string][]int{}, counted: map[string][]*file{}}
 	byFile := map[uint64][]int{}
@@ -117,7 +118,8 @@ func (p *pairing) claimAmong(f *file, places []int) error {
 	return nil
 }
 
-// claimGone lets a new file continue a stream whose own file has gone. It notes a doubt if only its bytes speak for that.
+// claimGone lets a new file continue a stream whose own file has gone. It notes a doubt if only its bytes speak for
+// that.
 func (p *pairing) claimGone(f *file) (bool, error) {
 	if !f.isReadable() {
 		p.wait(f, "")
@@ -149,8 +151,9 @@ func (p *pairing) claimGone(f *file) (bool, error) {
 	return true, nil
 }
 
-// mayInherit reports whether a file that begins with a stream's bytes is taken for that stream's file. A rotation makes the
-// new file before it removes the old, in the same partition. A daily export, too, may begin as yesterday's did.
+// mayInherit reports whether a file that begins with a stream's bytes is taken for that stream's file. A rotation
+// makes the new file before it removes the old, in the same partition. A daily export, too, may begin as yesterday's
+// did.
 func (p *pairing) mayInherit(f *file, s stream) bool {
 	hasJustGone := s.Missing.IsZero() || !f.born.After(s.Missing)
 	if s.Path == "" { // the release that wrote it kept no partition, but it was in no folder that is newer
@@ -197,7 +200,8 @@ func (p *pairing) settleDeleted(f *file, own []int) (bool, error) {
 		}
 	}
 	if f.place < 0 {
-		return true, p.claimAmong(f, slices.DeleteFunc(slices.Concat(p.byPath[f.Real], p.small, p.largeLike(f)), func(place int) bool {
+		gone := slices.Concat(p.byPath[f.Real], p.small, p.largeLike(f))
+		return true, p.claimAmong(f, slices.DeleteFunc(gone, func(place int) bool {
 			return !p.mayInherit(f, p.next.Streams[place])
 		}))
 	}
@@ -224,14 +228,15 @@ func (p *pairing) admit(f *file) (bool, error) {
 	return true, nil
 }
 
-// mayBeCopy reports whether another file begins with all of a new one: its uncompressed twin or, if the new one has just
-// been written, a file that it is named after. That other file must not be read further than the copy has.
+// mayBeCopy reports whether another file begins with all of a new one: its uncompressed twin or, if the new one has
+// just been written, a file that it is named after. That other file must not be read further than the copy has.
 func (p *pairing) mayBeCopy(f *file) (bool, error) {
 	others, quiet := p.counted[fileformat.UncompressedName(f.Path)], p.now().Sub(f.changed())
 	if err := f.readHead(); err != nil {
 		return false, err
 	}
-	if hasRows := f.firstRow != 0 || !f.Format.IsText() || p.lacksHeader(f); quiet < settleFor || quiet < copyWithin && hasRows {
+	hasRows := f.firstRow != 0 || !f.Format.IsText() || p.lacksHeader(f)
+	if quiet < settleFor || quiet < copyWithin && hasRows {
 		for _, stem := range stemsBehind(f.Path) {
 			others = slices.Concat(others, p.counted[stem])
 		}
@@ -257,8 +262,8 @@ func (p *pairing) mayBeCopy(f *file) (bool, error) {
 	return false, nil
 }
 
-// admitRewritten looks at a file in the place of one that it does not continue. It may be the same bytes on their way again, as
-// scp writes them, or a correction.
+// admitRewritten looks at a file in the place of one that it does not continue. It may be the same bytes on their way
+// again, as scp writes them, or a correction.
 func (p *pairing) admitRewritten(f *file) bool {
 	for _, place := range p.byPath[f.Real] {
 		s, holder := p.next.Streams[place], p.claimed[place]

@@ -1,6 +1,7 @@
 package follow
 
-// This file tells the site what the follower lacks, so that jobs wait for it. See tabledb/follower.go for the site's part.
+// This file tells the site what the follower lacks, so that jobs wait for it. See tabledb/follower.go for the site's
+// part.
 
 import (
 	"context"
@@ -98,7 +99,8 @@ func (p *reporter) caughtUp(ctx context.Context, r *round) error {
 	return err
 }
 
-// send adds to a request the troubles that the site has not heard of. Afterwards it has heard of those, and of some earlier ones.
+// send adds to a request the troubles that the site has not heard of. Afterwards it has heard of those, and of some
+// earlier ones.
 func (p *reporter) send(ctx context.Context, req *api.FollowRequest, known troubles, earlier []uint64) error {
 	f := p.follower
 	req.Table, req.Command = f.Table, &api.LoadCommand{Loader: f.Loader}

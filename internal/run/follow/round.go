@@ -117,8 +117,9 @@ func (r *round) isFull() bool { return len(r.copies) >= batchFiles || r.bytes >=
 
 // search lists the files that may have changed, the oldest first.
 //
-// A copy that a rotation makes must have all that is taken from its original, or it would pass for a new file. So files are read only to
-// the sizes that a first search has found, and a second shows that no copy had been begun by then.
+// A copy that a rotation makes must have all that is taken from its original, or it would pass for a new file. So
+// files are read only to the sizes that a first search has found, and a second shows that no copy had been begun by
+// then.
 func (r *round) search() (changed []*file) {
 	found, _ := load.Search(r.Paths, r.Text, unrotated)
 	seen := map[inode]bool{}
@@ -189,7 +190,7 @@ func (r *round) related(stem string) []*file {
 }
 
 // each keeps the files with which a step goes on. One that cannot be read is owed, and stops no other.
-func (r *round) each(ctx context.Context, files []*file, step func(*file) (goesOn bool, _ error)) (kept []*file, _ error) {
+func (r *round) each(ctx context.Context, files []*file, step func(*file) (bool, error)) (kept []*file, _ error) {
 	for _, f := range files {
 		switch goesOn, err := step(f); {
 		case ctx.Err() != nil || errors.Is(err, errMoved):
@@ -227,7 +228,8 @@ func (r *round) isUnsettled(f *file) bool {
 	return waits && r.waitedFor(f) < longestWait
 }
 
-// doubt notes that a file may have rows which the table has, unless the follower's user has said that such files are new.
+// doubt notes that a file may have rows which the table has, unless the follower's user has said that such files are
+// new.
 func (r *round) doubt(f *file, words string) {
 	if !r.Append {
 		r.doubts[f] = words + doubtRemedy
@@ -257,7 +259,8 @@ func (r *round) noteMissing() {
 		case isGone && slices.ContainsFunc(s.Resend, func(part span) bool { return !part.heals() }):
 			words = "the site has forgotten some of its rows, and it has gone; put it back"
 		case isGone && s.Live && !r.unsettled[s.Partition]:
-			words = "it went while it was being written, so its last lines may be missing; put it back, or follow the folder that has it too"
+			words = "it went while it was being written, so its last lines may be missing; " +
+				"put it back, or follow the folder that has it too"
 		}
 		if words != "" {
 			r.troubles.add(fmt.Sprint(s.ID, s.Origin, s.Flaw), trouble{s.Partition, s.Path, words})

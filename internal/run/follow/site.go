@@ -1,7 +1,7 @@
 package follow
 
-// This file goes by what the site has. The state says how far each file has been sent, but another command may have loaded more
-// of it, the site may have forgotten or lost some, and the state itself may be new.
+// This file goes by what the site has. The state says how far each file has been sent, but another command may have
+// loaded more of it, the site may have forgotten or lost some, and the state itself may be new.
 
 import (
 	"cmp"
@@ -80,7 +80,8 @@ func pathsOf(real, former string) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(hashes)))
 }
 
-// askAboutFiles asks for followers' parts too if a file is older than the state, since an earlier follower may have read it.
+// askAboutFiles asks for followers' parts too if a file is older than the state, since an earlier follower may have
+// read it.
 func (r *round) askAboutFiles(ctx context.Context, files []*file) (*knowledge, error) {
 	req := new(api.LoadedFilesRequest)
 	for _, f := range files {
@@ -89,7 +90,8 @@ func (r *round) askAboutFiles(ctx context.Context, files []*file) (*knowledge, e
 		} else {
 			req.Parts = req.Parts || f.firstRow != 0 && (!r.next.CaughtUp || f.born.Before(r.next.Created))
 		}
-		req.Files = append(req.Files, &api.FollowedFile{Partition: f.Partition, Paths: pathsOf(f.Real, f.formerPath), FirstRow: f.firstRow})
+		asked := &api.FollowedFile{Partition: f.Partition, Paths: pathsOf(f.Real, f.formerPath), FirstRow: f.firstRow}
+		req.Files = append(req.Files, asked)
 	}
 	return r.askInEpoch(ctx, req, r.next.Streams)
 }
@@ -122,7 +124,9 @@ func (k *knowledge) loadedStart(f *file, s stream, least int64) (size int64, con
 		isOwn := hasPath(whole, paths)
 		if whole.Part != nil || size <= least || k.adopted[content] && s.Adopted != content && size < window {
 			continue
-		} else if !isOwn && size < window && withoutRotation(f.Real) == f.Real || f.Format.IsText() && !f.compressed && size > f.size() {
+		} else if !isOwn && size < window && withoutRotation(f.Real) == f.Real {
+			continue
+		} else if f.Format.IsText() && !f.compressed && size > f.size() {
 			continue
 		}
 		start, err := f.advance(stream{}, size, io.Discard)
@@ -219,7 +223,8 @@ func (f *follower) compare(ctx context.Context) error {
 	req := &api.LoadedFilesRequest{Parts: k.at.Epoch != f.state.Epoch, Lost: true}
 	for _, s := range f.state.Streams {
 		if s.ID != 0 {
-			req.Files = append(req.Files, &api.FollowedFile{Partition: s.Partition, Paths: pathsOf(s.Path, ""), Stream: uint64(s.ID)})
+			asked := &api.FollowedFile{Partition: s.Partition, Paths: pathsOf(s.Path, ""), Stream: uint64(s.ID)}
+			req.Files = append(req.Files, asked)
 		}
 	}
 	copies, err := f.pendingCopies()
@@ -238,7 +243,8 @@ func (f *follower) compare(ctx context.Context) error {
 	}
 	for i, s := range next.Streams {
 		for _, file := range k.parts[s.ID] {
-			if lost := (span{file.Part.From, file.Part.To, piece.ID(file.Content)}); file.Lost && !slices.Contains(s.Resend, lost) {
+			lost := span{file.Part.From, file.Part.To, piece.ID(file.Content)}
+			if file.Lost && !slices.Contains(s.Resend, lost) {
 				next.Streams[i].Resend = append(slices.Clip(next.Streams[i].Resend), lost)
 			}
 		}
@@ -248,8 +254,8 @@ func (f *follower) compare(ctx context.Context) error {
 	return err
 }
 
-// markForgotten sets the streams' Resend. A site forgets only its newest loads. So a part that it lacks, and that is older
-// than one which it has, was dropped or replaced on purpose.
+// markForgotten sets the streams' Resend. A site forgets only its newest loads. So a part that it lacks, and that is
+// older than one which it has, was dropped or replaced on purpose.
 func (k *knowledge) markForgotten(streams []stream, pending []*pendingCopy) {
 	var newest int64
 	for _, s := range streams {
@@ -266,7 +272,7 @@ func (k *knowledge) markForgotten(streams []stream, pending []*pendingCopy) {
 		case len(parts) > 0:
 			doubted = append(doubted, span{From: parts[len(parts)-1].Part.To, To: s.Size})
 		case s.Began <= newest && !isReplaced:
-			s.Flaw = "the site has forgotten some of its rows, and others were dropped; load its partition with --replace, and run `braid forgo`"
+			s.Flaw = "the site has forgotten some of its rows, and others were dropped; " + flawRemedy
 		default:
 			doubted = append(doubted, span{From: s.Base, To: s.Size})
 		}

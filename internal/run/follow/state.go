@@ -56,7 +56,8 @@ type state struct {
 // A stream is the bytes that have been taken from one file, under whatever names it has had, and once decompressed.
 // One from before disk format 16 has only the first ten fields, until a round meets its file.
 type stream struct {
-	// File stands for the inode and the time of birth of the file that last had them. Stem is that file's name up to its first dot.
+	// File stands for the inode and the time of birth of the file that last had them. Stem is that file's name up to its
+	// first dot.
 	File uint64 `cbor:"1,keyasint"`
 	Stem string `cbor:"2,keyasint"`
 	// Stamp is that file's, if it had no more.
@@ -84,7 +85,8 @@ type stream struct {
 	Live  bool `cbor:"15,keyasint,omitempty"`
 	Grown bool `cbor:"16,keyasint,omitempty"`
 
-	// Header is a key of the state's Headers. Borrowed says that the file lacks it, since it was truncated under its writer.
+	// Header is a key of the state's Headers. Borrowed says that the file lacks it, since it was truncated under its
+	// writer.
 	Header   uint64 `cbor:"17,keyasint,omitempty"`
 	Borrowed bool   `cbor:"18,keyasint,omitempty"`
 	// Rejected and DoublesQuotes are what the reader of its later lines must know of these.
@@ -192,8 +194,8 @@ func open(c Config) (_ *follower, _ func(), err error) {
 	return f, unlock, nil
 }
 
-// takeName gives the follower a loader's name to itself, since it pays that name's debts. Another state gives another name:
-// it could not know what the follower before it had left undone.
+// takeName gives the follower a loader's name to itself, since it pays that name's debts. Another state gives another
+// name: it could not know what the follower before it had left undone.
 func (f *follower) takeName() error {
 	const longestPrefix = 100
 	next := f.state.clone()
@@ -221,7 +223,8 @@ func (f *follower) read() error {
 	}
 	body := content[min(len(content), sha256.Size):]
 	if sum := sha256.Sum256(body); !bytes.HasPrefix(content, sum[:]) {
-		return fmt.Errorf("%s is damaged; if you delete its folder, the follower asks the site how far it has each file", f.statePath())
+		return fmt.Errorf("%s is damaged; if you delete its folder, the follower asks the site how far it has each file",
+			f.statePath())
 	}
 	if err := codec.Canonical.UnmarshalStored("a follower's state", stateVersion, body, &f.state); err != nil {
 		return err

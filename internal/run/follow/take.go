@@ -20,6 +20,8 @@ import (
 	"braid/internal/ledger/tabledb"
 )
 
+const flawRemedy = "load its partition with --replace, and run `braid forgo`"
+
 // A taking is one file's turn in a round.
 type taking struct {
 	*round
@@ -35,7 +37,8 @@ type taking struct {
 func (r *round) takeAll(ctx context.Context, ready []*file) error {
 	ready = slices.DeleteFunc(ready, r.noteUnchanged)
 	// A file that lacks its header comes after those that may have it.
-	ready = slices.Concat(tabledb.Except(ready, r.lacksHeader), tabledb.Except(ready, func(f *file) bool { return !r.lacksHeader(f) }))
+	last := tabledb.Except(ready, func(f *file) bool { return !r.lacksHeader(f) })
+	ready = append(slices.DeleteFunc(ready, r.lacksHeader), last...)
 	for files := range slices.Chunk(ready, batchFiles) {
 		if r.isFull() {
 			break
@@ -52,7 +55,8 @@ func (r *round) takeAll(ctx context.Context, ready []*file) error {
 }
 
 func (r *round) lacksHeader(f *file) bool {
-	return f.place < 0 && f.Format == fileformat.CSV && textfile.BeginningOf(f.head, nil, f.plainName(), r.Text) == textfile.ARow
+	return f.place < 0 && f.Format == fileformat.CSV &&
+		textfile.BeginningOf(f.head, nil, f.plainName(), r.Text) == textfile.ARow
 }
 
 // noteUnchanged reports whether a file has nothing to take, and then only notes whether it has a writer.
@@ -148,8 +152,8 @@ func (t *taking) run(known *knowledge) (err error) {
 	return t.takeRest()
 }
 
-// findHeader takes the file's own or, if it was truncated under its writer and begins with a row, the one that it had before.
-// That may be in a copy which cannot be read yet.
+// findHeader takes the file's own or, if it was truncated under its writer and begins with a row, the one that it had
+// before. That may be in a copy which cannot be read yet.
 func (t *taking) findHeader() (isKnown bool, err error) {
 	if t.s.Borrowed {
 		t.header = t.next.Headers[t.s.Header]
@@ -181,7 +185,8 @@ func (t *taking) kin() (files []*file) {
 	return slices.DeleteFunc(files, func(f *file) bool { return f == t.f || f.Partition != t.f.Partition })
 }
 
-// lender finds the stream that the file had before, or else the last of the same log, and says whether its header is wanted.
+// lender finds the stream that the file had before, or else the last of the same log, and says whether its header is
+// wanted.
 func (t *taking) lender() (stream, bool) {
 	var lender stream
 	for _, s := range t.next.Streams {
@@ -230,14 +235,17 @@ func (t *taking) takeRest() error {
 		t.s.Stamp = f.stamp()
 		t.release(f)
 	case rest.IsStuck:
-		t.wait(f, "its rows cannot be read while it is being written; close its array or its quote, or have its writer begin another file")
+		t.wait(f, "its rows cannot be read while it is being written; "+
+			"close its array or its quote, or have its writer begin another file")
 	case f.isDoubtful && !f.hasWriter:
-		t.warnOnce(fmt.Sprintf("the last line of %s has no end, and its writer may not be done; it is loaded once it has one, or the file is renamed", f.Path))
+		t.warnOnce(fmt.Sprintf("the last line of %s has no end, and its writer may not be done; "+
+			"it is loaded once it has one, or the file is renamed", f.Path))
 	}
 	return nil
 }
 
-// reopen looks at what follows a stream that was loaded as finished. Anything but a line break shows that its last row was not whole.
+// reopen looks at what follows a stream that was loaded as finished. Anything but a line break shows that its last
+// row was not whole.
 func (t *taking) reopen() (goesOn bool, err error) {
 	first, err := t.f.bytesAt(t.s.Size, 2)
 	switch text := string(first); {
@@ -253,13 +261,14 @@ func (t *taking) reopen() (goesOn bool, err error) {
 	case text[0] == '\n':
 		t.s, err = t.f.skipTo(t.s, t.s.Size+1)
 	case t.f.Format == fileformat.CSV:
-		t.s.Flaw = fmt.Sprintf("line %d was loaded before its writer had ended it; correct it, load its partition with --replace, and run `braid forgo`", t.s.Lines+1)
+		t.s.Flaw = fmt.Sprintf("line %d was loaded before its writer had ended it; correct it, ", t.s.Lines+1) + flawRemedy
 	}
 	t.s.Closed = false
 	return true, err
 }
 
-// copyNext extends the stream by a copy of its next bytes. That may have a broken line too, which stays beyond the stream.
+// copyNext extends the stream by a copy of its next bytes. That may have a broken line too, which stays beyond the
+// stream.
 func (t *taking) copyNext(end, fragment int64) error {
 	if t.s.ID == 0 {
 		// Its low half tells a follower without a state that a few equal bytes are this very file's.
@@ -281,7 +290,8 @@ func (t *taking) copyNext(end, fragment int64) error {
 // resend copies again the parts that the site lacks.
 func (t *taking) resend() (err error) {
 	read := stream{ID: t.s.ID, FirstRow: t.s.FirstRow, Borrowed: t.s.Borrowed, DoublesQuotes: t.s.DoublesQuotes}
-	for _, part := range slices.SortedFunc(slices.Values(t.s.Resend), func(a, b span) int { return cmp.Compare(a.From, b.From) }) {
+	byOffset := func(a, b span) int { return cmp.Compare(a.From, b.From) }
+	for _, part := range slices.SortedFunc(slices.Values(t.s.Resend), byOffset) {
 		if part.From < read.Size {
 			continue
 		} else if read, err = t.f.advance(read, part.From, io.Discard); err != nil {
@@ -342,8 +352,8 @@ func (r *round) discardCopies(kept int) error {
 	return nil
 }
 
-// passOverDuplicate serves --duplicates skip, for text. The site cannot, since it sees the files in parts. A file that has
-// another's bytes is passed over, and one that may yet get them waits.
+// passOverDuplicate serves --duplicates skip, for text. The site cannot, since it sees the files in parts. A file
+// that has another's bytes is passed over, and one that may yet get them waits.
 func (t *taking) passOverDuplicate() (isDecided bool, err error) {
 	f := t.f
 	if err := f.readHead(); err != nil || t.s.FirstRow == 0 {

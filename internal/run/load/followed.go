@@ -64,7 +64,8 @@ func Search(paths []string, text textfile.Options, nameOf func(path string) stri
 	}
 	for _, s := range f.sources {
 		if !validPartition(s.partition) {
-			troubles = append(troubles, Trouble{s.path, "", errors.New("the name of its partition is too long, or is not UTF-8; rename its folder")})
+			err := errors.New("the name of its partition is too long, or is not UTF-8; rename its folder")
+			troubles = append(troubles, Trouble{s.path, "", err})
 		} else if !isBelowAny(s.path, spoilt) {
 			found = append(found, Found{s.path, s.real, s.partition, s.info, s.format})
 		}

@@ -60,13 +60,15 @@ func (f followers) LoadedFiles(ctx context.Context, req *api.LoadedFilesRequest)
 		}
 	}
 	known, err := s.Ledger.Log.LoadedFiles(ctx, req.Table, inquiry)
-	at := &api.SiteMoment{Version: known.Version, Position: int64(known.Position), Epoch: uint64(s.Ledger.Log.EpochAt(known.Position))}
+	epoch := s.Ledger.Log.EpochAt(known.Position)
+	at := &api.SiteMoment{Version: known.Version, Position: int64(known.Position), Epoch: uint64(epoch)}
 	return &api.LoadedFilesResponse{Files: each(known.Files, loadedFileOf), Moment: at}, err
 }
 
 func parseFollowedFile(f *api.FollowedFile) (tabledb.FollowedFile, error) {
 	const mostPaths = 8
-	file := tabledb.FollowedFile{Partition: f.Partition, Paths: f.Paths, FirstRow: f.FirstRow, Stream: tabledb.StreamID(f.Stream)}
+	file := tabledb.FollowedFile{Partition: f.Partition, Paths: f.Paths, FirstRow: f.FirstRow}
+	file.Stream = tabledb.StreamID(f.Stream)
 	if len(f.Paths) > mostPaths {
 		return file, invalid("a followed file may have at most %d paths", mostPaths)
 	}
