@@ -107,6 +107,10 @@ type KnownFiles struct {
 	Files    []KnownFile
 	Version  int64
 	Position piece.Position
+	// Revised is the version with which the table last lost rows.
+	Revised int64
+	// Forgotten has the partitions of the debts that no command has left, as those of a restore. It needs Parts.
+	Forgotten []string
 }
 
 // LoadedFiles answers an inquiry. Without Parts, it costs what an offer of those files would.
@@ -114,10 +118,22 @@ func (in *Intake) LoadedFiles(ctx context.Context, table string, q Inquiry) (kno
 	e := in.about(table)
 	var h History
 	if err := e.read(ctx, func(t *LogTxn) (err error) {
-		if h, err = t.siteView(); err == nil {
-			known.Version, known.Position = t.moment().version, t.moment().position
+		if h, err = t.siteView(); err != nil {
+			return err
 		}
-		return err
+		known = KnownFiles{Version: t.moment().version, Position: t.moment().position, Revised: e.published.revised}
+		if !q.Parts {
+			return nil
+		}
+		a, err := t.readAccount()
+		if err != nil {
+			return err
+		}
+		for _, d := range a.debts {
+			forgotten := d.without(func(part OwedPart) bool { return part.Why == "" })
+			known.Forgotten = Brief(append(known.Forgotten, forgotten.partitions()...))
+		}
+		return nil
 	}); err != nil || len(q.Files) == 0 {
 		return known, err
 	}
@@ -170,7 +186,7 @@ func (q Inquiry) selected(loaded []*loadedFile) []*loadedFile {
 	return Except(loaded, func(f *loadedFile) bool {
 		isSought := func(hash uint64) bool { return clues[clue{f.Partition, hash}] }
 		if part := f.Fingerprint.Part; part != nil {
-			return !q.Parts || part.Stream == 0 || !streams[part.Stream] && !isSought(part.FirstRow)
+			return !q.Parts || part.Stream == 0 || !streams[part.Stream] && !isSought(cmp.Or(part.FirstRow, part.Path))
 		}
 		return f.Fingerprint.Empty || !isSought(f.Fingerprint.FirstRow) && !slices.ContainsFunc(f.Fingerprint.Paths, isSought)
 	})

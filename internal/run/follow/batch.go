@@ -303,7 +303,7 @@ func (f *follower) loadCopies(
 		}
 		f.Warn(err.Error())
 		if group[0].kind == lostFolder { // jobs that need those rows say what to do, and the next start tries again
-			return nil, f.settle(unloaded, nil, f.state.Clock)
+			return nil, f.settle(unloaded, nil, f.state.Clock, at)
 		}
 		bad, rest := suspects(err, unloaded)
 		held, left, refusals = append(held, bad...), append(left, rest...), refusals+1
@@ -370,16 +370,19 @@ func (f *follower) loadOnce(
 			loaded = append(loaded, c)
 		}
 	}
-	return left, cmp.Or(f.settle(loaded, rejected, clock), err)
+	return left, cmp.Or(f.settle(loaded, rejected, clock, at), err)
 }
 
 // settle deletes the copies that have been loaded, so that no later try brings them back after a drop.
-func (f *follower) settle(loaded []*pendingCopy, rejected map[string]int64, clock int64) error {
+func (f *follower) settle(loaded []*pendingCopy, rejected map[string]int64, clock int64, at *api.SiteMoment) error {
 	next := f.state.clone()
 	next.Clock = clock
 	for _, c := range loaded {
 		if place := f.placeOf(c.Stream); place >= 0 && c.kind != lostFolder {
 			s := &next.Streams[place]
+			if s.SentAt = at.Version; s.Began == 0 {
+				s.BeganAt = at.Version
+			}
 			s.Began, s.Sent, s.Rejected = cmp.Or(s.Began, clock), clock, s.Rejected+rejected[c.path]
 			if c.To < s.Size {
 				s.Late = append(without(s.Late, span{From: c.From, To: c.To}), span{From: c.From, To: c.To})

@@ -559,3 +559,49 @@ func TestADeletedLogDoesNotWaitForAnotherFoldersRotation(t *testing.T) {
 	r.look(0)
 	r.want("1,a", "2,b")
 }
+
+func TestARestoreDoesNotBringBackTheNewestRowsIfTheyWereDropped(t *testing.T) {
+	r := newRig(t)
+	for n := range 2 {
+		r.write(fmt.Sprintf("day=%d/a.csv", n), fmt.Sprintf("n,text\n%d,a\n", n))
+		r.look(0)
+	}
+	r.site.files, r.site.revised, r.site.epoch = r.site.files[:1], r.site.version+1, 1
+	r.look(0)
+	r.want("0,a")
+}
+
+func TestAStateThatIsPutBackDoublesNothing(t *testing.T) {
+	r := newRig(t)
+	r.write("a.csv", "n,text\n1,a\n")
+	r.look(0)
+	older := must(os.ReadFile(r.statePath()))
+	r.write("a.csv", "n,text\n1,a\n2,b\n")
+	r.write("b.csv", "n,text\n3,c\n")
+	r.look(0)
+	r.write("a.csv", "n,text\n1,a\n2,b\n4,d\n")
+	must(0, os.WriteFile(r.statePath(), older, 0o600))
+	r.restart()
+	r.state.Batch += 10 // a real site takes other bytes at a path that it knows
+	r.look(0)
+	r.want("1,a", "2,b", "3,c", "4,d")
+}
+
+func TestFilesThatComeAfterABacklogDoNotKeepJobsWaiting(t *testing.T) {
+	r := newRig(t)
+	r.site.owe(r.site.standby)
+	r.restart()
+	var last *os.File
+	for n := range 3 {
+		next := r.appendTo(fmt.Sprintf("roll%d.csv.gz", n))
+		must(next.Write(gzipped(fmt.Appendf(nil, "n,text\n%d,a\n", n))))
+		if last != nil {
+			must(0, last.Close())
+		}
+		last = next
+		r.look(2 * settleFor)
+	}
+	if must(0, last.Close()); r.site.holdsJobs() {
+		t.Errorf("jobs wait for %v", r.site.lacks)
+	}
+}

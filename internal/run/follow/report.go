@@ -45,6 +45,8 @@ type reporter struct {
 	last    time.Time
 	// isCatchingUp says that the site may hold jobs for all its folders, and isBehind that this run has asked for that.
 	isCatchingUp, isBehind bool
+	// awaited has the files that keep it from having caught up. It is nil until a round has been through all files.
+	awaited map[inode]time.Time
 	// held has the partitions with held copies, as last reported.
 	held []string
 }
@@ -72,7 +74,7 @@ func (p *reporter) behind(ctx context.Context, known troubles) error {
 		req.Lacks = p.folders("its follower is behind; see that one's messages")
 	}
 	err := p.send(ctx, req, known, p.follower.state.Told)
-	p.isCatchingUp, p.isBehind = true, p.isBehind || err == nil
+	p.isCatchingUp, p.isBehind, p.awaited = true, p.isBehind || err == nil, nil
 	return err
 }
 
@@ -84,7 +86,7 @@ func (p *reporter) caughtUp(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
-	if p.isCatchingUp && len(r.unsettled) > 0 {
+	if p.isCatchingUp && p.awaits(r) {
 		return p.send(ctx, &api.FollowRequest{Epoch: noEpoch}, r.troubles, f.state.Told)
 	}
 	keys := slices.Sorted(maps.Keys(r.troubles))
@@ -94,9 +96,22 @@ func (p *reporter) caughtUp(ctx context.Context, r *round) error {
 	}
 	err = p.send(ctx, &api.FollowRequest{Epoch: f.state.Epoch, KeptPaths: keys, KeptPartitions: held}, r.troubles, nil)
 	if err == nil {
-		p.isCatchingUp, p.isBehind, p.held = false, false, held
+		p.isCatchingUp, p.isBehind, p.held, p.awaited = false, false, held, nil
 	}
 	return err
+}
+
+// awaits reports whether a round has yet to settle the files that waited when the backlog ended. Later ones are no part of that.
+func (p *reporter) awaits(r *round) bool {
+	if p.awaited == nil {
+		p.awaited = maps.Clone(r.waiting)
+		return len(r.unsettled) > 0
+	}
+	maps.DeleteFunc(p.awaited, func(key inode, since time.Time) bool {
+		_, waits := r.waiting[key]
+		return !waits || r.now().Sub(since) >= longestWait
+	})
+	return len(p.awaited) > 0
 }
 
 // send adds to a request the troubles that the site has not heard of. Afterwards it has heard of those, and of some

@@ -258,7 +258,7 @@ func (r *round) noteMissing() {
 		switch isGone := r.claimed[i] == nil; {
 		case isGone && slices.ContainsFunc(s.Resend, func(part span) bool { return !part.heals() }):
 			words = "the site has forgotten some of its rows, and it has gone; put it back"
-		case isGone && s.Live && !r.unsettled[s.Partition]:
+		case isGone && s.Live && (!r.unsettled[s.Partition] || r.now().Sub(s.Missing) >= longestWait):
 			words = "it went while it was being written, so its last lines may be missing; " +
 				"put it back, or follow the folder that has it too"
 		}

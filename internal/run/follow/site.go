@@ -21,6 +21,11 @@ var errNewEpoch = errors.New("the site may have forgotten some loads")
 // knowledge is the site's answer about some files.
 type knowledge struct {
 	at *api.SiteMoment
+	// revised and forgotten are as in the answer.
+	revised   int64
+	forgotten []string
+	// isStateNew says that the follower has yet to get through the files that were there at its first start.
+	isStateNew bool
 	// byClue has whole files and the last part of each stream, by their paths and first rows.
 	byClue map[clue][]*api.LoadedFile
 	// parts are in the order of their offsets.
@@ -42,6 +47,7 @@ func (f *follower) ask(ctx context.Context, req *api.LoadedFilesRequest) (*knowl
 		return nil, err
 	}
 	k := &knowledge{at: res.Moment, byClue: map[clue][]*api.LoadedFile{}, parts: map[tabledb.StreamID][]*api.LoadedFile{}}
+	k.revised, k.forgotten, k.isStateNew = res.Revised, res.Forgotten, !f.state.CaughtUp
 	for i, file := range res.Files {
 		if file.Part != nil {
 			id := tabledb.StreamID(file.Part.Stream)
@@ -80,17 +86,19 @@ func pathsOf(real, former string) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(hashes)))
 }
 
-// askAboutFiles asks for followers' parts too if a file is older than the state, since an earlier follower may have
-// read it.
+// askAboutFiles asks for followers' parts too after a start, since the state may be new, or be put back from a backup.
 func (r *round) askAboutFiles(ctx context.Context, files []*file) (*knowledge, error) {
-	req := new(api.LoadedFilesRequest)
+	req := &api.LoadedFilesRequest{Parts: r.reporter.isCatchingUp}
 	for _, f := range files {
 		if f.place >= 0 {
 			f.firstRow = r.next.Streams[f.place].FirstRow
 		} else {
-			req.Parts = req.Parts || f.firstRow != 0 && (!r.next.CaughtUp || f.born.Before(r.next.Created))
+			req.Parts = req.Parts || f.born.Before(r.next.Created)
 		}
 		asked := &api.FollowedFile{Partition: f.Partition, Paths: pathsOf(f.Real, f.formerPath), FirstRow: f.firstRow}
+		if f.place >= 0 {
+			asked.Stream = uint64(r.next.Streams[f.place].ID)
+		}
 		req.Files = append(req.Files, asked)
 	}
 	return r.askInEpoch(ctx, req, r.next.Streams)
@@ -143,11 +151,9 @@ func (k *knowledge) loadedStart(f *file, s stream, least int64) (size int64, con
 // caughtUp extends a stream by the bytes of its file that the site has from others.
 func (k *knowledge) caughtUp(f *file, s stream) (stream, error) {
 	least, sent := s.Size, s.Size
-	if sent == 0 {
-		var err error
-		if s, err = k.resumed(f, s); err != nil {
-			return s, err
-		}
+	s, err := k.resumed(f, s)
+	if err != nil {
+		return s, err
 	}
 	for _, part := range s.Resend {
 		least = min(least, part.From)
@@ -167,11 +173,16 @@ func (k *knowledge) caughtUp(f *file, s stream) (stream, error) {
 	return s, err
 }
 
-// resumed gives a new stream the place of one that an earlier follower has loaded from the same file.
+// resumed extends a stream by the parts of its file that a follower has loaded, and of which the state does not know.
 func (k *knowledge) resumed(f *file, s stream) (stream, error) {
-	for _, last := range k.like(f.Partition, s.FirstRow, nil) {
+	paths := pathsOf(f.Real, f.formerPath)
+	lasts := k.like(f.Partition, s.FirstRow, paths)
+	if own := k.parts[s.ID]; len(own) > 0 {
+		lasts = own[len(own)-1:]
+	}
+	for _, last := range lasts {
 		id := tabledb.StreamID(last.Part.GetStream())
-		if id == 0 || k.ids[id] || uint32(id) != uint32(f.id) && last.Part.To < window && !looksRotated(f.Real) {
+		if id == 0 || last.Part.To <= s.Size || id != s.ID && (s.ID != 0 || k.ids[id] || !k.mayBeOf(f, s, last, paths)) {
 			continue
 		}
 		next, err := f.advance(s, last.Part.To, io.Discard)
@@ -180,11 +191,21 @@ func (k *knowledge) resumed(f *file, s stream) (stream, error) {
 		} else if next.content() != piece.ID(last.Part.Content) {
 			continue
 		}
-		next.ID, next.Base, next.Grown, k.ids[id] = id, k.parts[id][0].Part.From, true, true
-		next.Began, next.Sent, next.Resend = last.Part.Sent, last.Part.Sent, k.gaps(id, span{From: next.Base, To: next.Size})
+		if id != s.ID {
+			next.ID, next.Base, next.Began, k.ids[id] = id, k.parts[id][0].Part.From, last.Part.Sent, true
+		}
+		next.Grown, next.Sent, next.SentAt = f.Format.IsText(), last.Part.Sent, k.at.Version
+		next.Resend = slices.Concat(s.Resend, k.gaps(id, span{From: max(next.Base, s.Size), To: next.Size}))
 		return f.described(next)
 	}
 	return s, nil
+}
+
+// mayBeOf reports whether some parts are taken for a file's if it has their bytes. Another machine's log may begin alike.
+func (k *knowledge) mayBeOf(f *file, s stream, last *api.LoadedFile, paths []uint64) bool {
+	isLarge, isOld := last.Part.To >= window, k.isStateNew || s.Found
+	return uint32(last.Part.Stream) == uint32(f.id) || isLarge && hasPath(last, paths) ||
+		isOld && (isLarge || looksRotated(f.Real))
 }
 
 // gaps gives those bytes of some spans that the site has no part of.
@@ -267,11 +288,13 @@ func (k *knowledge) markForgotten(streams []stream, pending []*pendingCopy) {
 		s := &streams[i]
 		doubted, parts := slices.Concat(s.Resend, s.Late), k.parts[s.ID]
 		isReplaced := len(k.like(s.Partition, 0, pathsOf(s.Path, ""))) > 0
+		isOwed := slices.ContainsFunc(k.forgotten, func(name string) bool { return tabledb.Overlap(name, s.Partition) })
 		switch {
 		case s.ID == 0 || s.Sent <= newest:
+		case k.revised > s.SentAt && !isOwed: // rows were taken out after its last load, and the site misses none there
 		case len(parts) > 0:
 			doubted = append(doubted, span{From: parts[len(parts)-1].Part.To, To: s.Size})
-		case s.Began <= newest && !isReplaced:
+		case (s.Began <= newest || k.revised > s.BeganAt) && !isReplaced:
 			s.Flaw = "the site has forgotten some of its rows, and others were dropped; " + flawRemedy
 		default:
 			doubted = append(doubted, span{From: s.Base, To: s.Size})

@@ -23,6 +23,8 @@ type fakeSite struct {
 	epoch uint64
 	// version rises with each load.
 	version int64
+	// revised is the version with which rows were last dropped.
+	revised int64
 	// lacks has the paths that are owed, by their keys, and failed the partitions of refused copies.
 	lacks  map[uint64]string
 	failed map[string]bool
@@ -61,7 +63,7 @@ func (s *fakeSite) Report(_ context.Context, req *api.FollowRequest) (func(conte
 }
 
 func (s *fakeSite) LoadedFiles(_ context.Context, req *api.LoadedFilesRequest) (*api.LoadedFilesResponse, error) {
-	res := &api.LoadedFilesResponse{Moment: &api.SiteMoment{Version: s.version, Epoch: s.epoch}}
+	res := &api.LoadedFilesResponse{Moment: &api.SiteMoment{Version: s.version, Epoch: s.epoch}, Revised: s.revised}
 	withParts := req.Parts || req.Lost && slices.ContainsFunc(s.files, func(f *fakeFile) bool { return f.Lost })
 	for _, f := range s.files {
 		if slices.ContainsFunc(req.Files, func(asked *api.FollowedFile) bool {

@@ -101,6 +101,9 @@ type stream struct {
 	// Began and Sent are the state's Clock when its first part and its last were loaded.
 	Began int64 `cbor:"24,keyasint,omitempty"`
 	Sent  int64 `cbor:"25,keyasint,omitempty"`
+	// BeganAt and SentAt are the table's versions just before those loads.
+	BeganAt int64 `cbor:"33,keyasint,omitempty"`
+	SentAt  int64 `cbor:"34,keyasint,omitempty"`
 	// Found says that the site was left to judge whether it is new.
 	Found bool `cbor:"26,keyasint,omitempty"`
 	// Adopted is the content of a file that another command has loaded, and that is taken to be its first bytes.

@@ -62,7 +62,9 @@ func (f followers) LoadedFiles(ctx context.Context, req *api.LoadedFilesRequest)
 	known, err := s.Ledger.Log.LoadedFiles(ctx, req.Table, inquiry)
 	epoch := s.Ledger.Log.EpochAt(known.Position)
 	at := &api.SiteMoment{Version: known.Version, Position: int64(known.Position), Epoch: uint64(epoch)}
-	return &api.LoadedFilesResponse{Files: each(known.Files, loadedFileOf), Moment: at}, err
+	return &api.LoadedFilesResponse{
+		Files: each(known.Files, loadedFileOf), Moment: at, Revised: known.Revised, Forgotten: known.Forgotten,
+	}, err
 }
 
 func parseFollowedFile(f *api.FollowedFile) (tabledb.FollowedFile, error) {
