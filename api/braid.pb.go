@@ -7162,8 +7162,12 @@ func (x *FollowedFile) GetStream() uint64 {
 type LoadedFilesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The files that have one of those paths or first rows, and the parts of those streams and files.
-	Files         []*LoadedFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Moment        *SiteMoment   `protobuf:"bytes,2,opt,name=moment,proto3" json:"moment,omitempty"`
+	Files  []*LoadedFile `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Moment *SiteMoment   `protobuf:"bytes,2,opt,name=moment,proto3" json:"moment,omitempty"`
+	// The table's version with which it last lost rows, as by a drop or a replacement.
+	Revised int64 `protobuf:"varint,3,opt,name=revised,proto3" json:"revised,omitempty"`
+	// The partitions in which the site owes loads that it has forgotten. They are listed with the parts.
+	Forgotten     []string `protobuf:"bytes,4,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7208,6 +7212,20 @@ func (x *LoadedFilesResponse) GetFiles() []*LoadedFile {
 func (x *LoadedFilesResponse) GetMoment() *SiteMoment {
 	if x != nil {
 		return x.Moment
+	}
+	return nil
+}
+
+func (x *LoadedFilesResponse) GetRevised() int64 {
+	if x != nil {
+		return x.Revised
+	}
+	return 0
+}
+
+func (x *LoadedFilesResponse) GetForgotten() []string {
+	if x != nil {
+		return x.Forgotten
 	}
 	return nil
 }
@@ -12083,10 +12101,12 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\x06R\x05paths\x12\x1b\n" +
 	"\tfirst_row\x18\x03 \x01(\x06R\bfirstRow\x12\x16\n" +
-	"\x06stream\x18\x04 \x01(\x06R\x06stream\"o\n" +
+	"\x06stream\x18\x04 \x01(\x06R\x06stream\"\xa7\x01\n" +
 	"\x13LoadedFilesResponse\x12*\n" +
 	"\x05files\x18\x01 \x03(\v2\x14.braid.v1.LoadedFileR\x05files\x12,\n" +
-	"\x06moment\x18\x02 \x01(\v2\x14.braid.v1.SiteMomentR\x06moment\"\xe5\x01\n" +
+	"\x06moment\x18\x02 \x01(\v2\x14.braid.v1.SiteMomentR\x06moment\x12\x18\n" +
+	"\arevised\x18\x03 \x01(\x03R\arevised\x12\x1c\n" +
+	"\tforgotten\x18\x04 \x03(\tR\tforgotten\"\xe5\x01\n" +
 	"\n" +
 	"LoadedFile\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x14\n" +
