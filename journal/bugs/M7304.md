@@ -24,7 +24,7 @@ So, by reading, a later write does not wait for such a query either, and a state
 A folder's query is deferred if an open statement of one of its user's folders writes what it reads.
 
 It costs one round of consensus and a listing of the open jobs, for a folder's query that reads a SQL table, view or macro.
-A statement or query that is not in a folder is still not ordered, and the manual now says so.
+A statement or query that is not in a folder is still not ordered. That is [M7250](M7250.md).
 
 ## The test
 
