@@ -32,6 +32,9 @@ For a job without a bound, midnight of a column without a zone has two readings.
 
 The search first kept a day's end if the day passed and none of its hours did. The model showed three needless waits in 300 seeds: a day passes if any of its times passes with any of its dates, which no real row may do. It now falls back to the day's start.
 
+The first version let one row set an offset. A tester then released a day at 18:00 with one late row ([M7651](bugs/M7651.md)), and held three nights with one from a wrong clock ([M7654](bugs/M7654.md)). The model had neither, nor sparse rows.
+An offset now takes two partitions, and an eastern one takes rows that fill their dates.
+
 ## What is left
 
 - A western site whose rows have never run past midnight in UTC passes for one in UTC.

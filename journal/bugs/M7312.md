@@ -20,7 +20,7 @@ The statement finishes, and replaces the only lasting record of that day with no
 
 ## The fix
 
-A scan also fails the job if it has a lower bound on a column of times, lets in an expired day by it, and is not ruled out by the expired rows' bounds. That holds for the watermark's column, and for any whose expired times lie within a day of their partitions.
+A scan also fails the job if it has a lower bound on a column of times, lets in an expired day by it, and is not ruled out by the expired rows' bounds. A bound over a year before the first expired day counts as none, since `ts > '1970-01-01'` only keeps out wrong clocks. That holds for the watermark's column, and for any whose expired times lie within a day of their partitions.
 
 ## What it cost, and what is left
 

@@ -26,6 +26,7 @@
 //
 // A site may name its partitions by any clock. Its last three days' rows bound how far that is from the column's. A date ends at
 // midnight in UTC if those rows allow it, else at midnight in the job's zone if they allow that, and else as late as they allow.
+// It ends sooner than in UTC only if rows fill several dates from end to end.
 //
 // The filter's upper bound → The job:
 //

@@ -4,6 +4,8 @@ package await
 // names. A site may name its folders by any clock, so only its rows can show how far apart the two are. See journal/two-clocks.md.
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"braid/internal/base/period"
@@ -29,22 +31,44 @@ func (newest Dated) IsRecent(p period.Period) bool {
 
 // Offsets bound how far the dates of a site's partitions are ahead of its rows' times. Rows that stray from their partitions can make
 // Least the greater.
-type Offsets struct{ Least, Most time.Duration }
+type Offsets struct {
+	Least, Most time.Duration
+	// Lead is the longest time by which any row has come before its partition's start.
+	Lead time.Duration
+}
 
-// offsetsOf passes over rows that are farther from their partitions than a time zone explains.
+// offsetsOf passes over rows that are farther from their partitions than a time zone explains. One row that is late, or from a wrong
+// clock, looks just like another zone. So it counts only in the direction that makes jobs wait, and only in the newest partitions.
 func offsetsOf(extents []Extent) Offsets {
-	o := Offsets{farthestWest, farthestZone}
+	leasts, mosts := map[time.Time]time.Duration{}, map[time.Time]time.Duration{}
+	note := func(p period.Period, row time.Time) {
+		if _, known := leasts[p.Start]; !known {
+			leasts[p.Start], mosts[p.Start] = farthestWest, farthestZone
+		}
+		if least := p.Start.Sub(row); least <= farthestZone {
+			leasts[p.Start] = max(leasts[p.Start], -roundDown(clockSkew-least))
+		}
+		if most := p.End.Sub(row); most >= farthestWest {
+			mosts[p.Start] = min(mosts[p.Start], roundDown(most+clockSkew))
+		}
+	}
 	for _, e := range extents {
-		for _, least := range []time.Duration{e.First.Start.Sub(e.From), e.Last.Start.Sub(e.To)} {
-			if least <= farthestZone {
-				o.Least = max(o.Least, -roundDown(clockSkew-least))
-			}
-		}
-		for _, most := range []time.Duration{e.First.End.Sub(e.From), e.Last.End.Sub(e.To)} {
-			if most >= farthestWest {
-				o.Most = min(o.Most, roundDown(most+clockSkew))
-			}
-		}
+		note(e.First, e.From)
+		note(e.Last, e.To)
+	}
+	if len(leasts) == 0 {
+		return Offsets{Least: farthestWest, Most: farthestZone}
+	}
+	highest, lowest := slices.Sorted(maps.Values(leasts)), slices.Sorted(maps.Values(mosts))
+	slices.Reverse(highest)
+	o := Offsets{Least: highest[0], Most: lowest[0], Lead: max(0, highest[0])}
+	if len(leasts) > witnesses { // the newest may not be whole
+		newest := slices.MaxFunc(slices.Collect(maps.Keys(mosts)), time.Time.Compare)
+		o.Least, o.Most = highest[witnesses-1], min(lowest[witnesses-1], mosts[newest])
+	}
+	// A date may end before midnight only if rows fill it from end to end. Otherwise its evenings may merely have been quiet.
+	if isFilled := len(leasts) > witnesses && o.Least <= o.Most && o.Most-o.Least <= time.Hour; !isFilled {
+		o.Least = min(o.Least, 0)
 	}
 	return o
 }
@@ -83,14 +107,11 @@ func (o Offsets) lastRowOf(date time.Time, zone *time.Location) time.Time {
 // rows have lain outside their partitions' dates.
 func (o Offsets) firstRowOf(date time.Time, zone *time.Location) time.Time {
 	offset, known := o.ofZone(zone, date)
-	switch low, high := o.sorted(); {
-	case known && offset == 0 && o.Least > o.Most: // late rows are put in the partition of the day on which they came
-		offset = high
-	case known:
-	case low > 0:
-		offset = o.Least
-	default:
-		offset = high
+	if _, high := o.sorted(); !known {
+		offset = min(high, 0)
+	}
+	if o.Lead > 0 {
+		offset = max(offset, o.Lead)
 	}
 	return date.Add(-offset)
 }

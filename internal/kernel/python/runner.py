@@ -89,13 +89,20 @@ class Function:
         kind = getattr(getattr(given, "dtype", None), "kind", "O")
         is_pandas = hasattr(given, "isna")
         if kind == "M" and not is_pandas:  # pandas has only plain units
-            return pa.array(given if str(given.dtype) == "datetime64[ns]" else given.astype("datetime64[us]"))
+            return numpy_times(pa, given)
         if pa.types.is_decimal(self.type) or (pa.types.is_integer(self.type) and (kind != "O" or self.type != pa.uint64())):
             return pa.array(given)
+        if kind == "V":  # NumPy's records
+            return pa.StructArray.from_arrays([pa.array(given[name]) for name in given.dtype.names], given.dtype.names)
         if pa.types.is_nested(self.type) or self.type == pa.uint64():
             absent = given.isna() if is_pandas else itertools.repeat(False)
             given = [None if is_absent else fitted(pa, value, self.type) for value, is_absent in zip(given, absent)]
         return pa.array(given, self.type, from_pandas=is_pandas)
+
+
+def numpy_times(pa: Any, times: Any) -> Any:
+    """Converts an array in any of NumPy's units, of which pyarrow reads only some rightly."""
+    return pa.array(times if str(times.dtype) == "datetime64[ns]" else times.astype("datetime64[us]"))
 
 
 def field_called(struct_type: Any, name: Any) -> Any:
@@ -110,6 +117,10 @@ def fitted(pa: Any, value: Any, declared: Any) -> Any:
     """Gives a Python value that pyarrow converts to a type without loss, or refuses it."""
     if value is None or isinstance(value, pa.Scalar):
         return value
+    if getattr(getattr(value, "dtype", None), "kind", "") == "M" and pa.types.is_temporal(declared):
+        return numpy_times(pa, value.reshape(1)).cast(declared)[0]
+    if pa.types.is_struct(declared) and isinstance(value, list):  # of names and values
+        value = dict(value)
     if pa.types.is_integer(declared):
         if hasattr(value, "__float__") and value != int(value):
             raise Misuse(f"returned values that do not fit its type, {declared}: {value!r} has a fraction")
@@ -121,12 +132,12 @@ def fitted(pa: Any, value: Any, declared: Any) -> Any:
     elif pa.types.is_struct(declared) and isinstance(value, tuple) and len(value) == len(declared):
         return tuple(fitted(pa, part, field.type) for field, part in zip(declared, value))
     elif pa.types.is_map(declared) and isinstance(value, (dict, list)):
-        pairs = value.items() if isinstance(value, dict) else value
+        pairs = value.items() if isinstance(value, dict) else [(e["key"], e["value"]) if isinstance(e, dict) else e for e in value]
         return [(fitted(pa, key, declared.key_type), fitted(pa, item, declared.item_type)) for key, item in pairs]
     elif hasattr(declared, "value_type"):
-        if isinstance(value, (str, bytes)):
+        if isinstance(value, str):
             raise Misuse(f"returned values that do not fit its type, {declared}: {value!r:.40} is not a list")
-        if pa.types.is_integer(declared.value_type) or pa.types.is_nested(declared.value_type):
+        if any(test(declared.value_type) for test in (pa.types.is_integer, pa.types.is_temporal, pa.types.is_nested)):
             return [fitted(pa, item, declared.value_type) for item in value]
     return value
 

@@ -266,8 +266,9 @@ func (v *MissingInput) noteExpired(q *questionnaire, table tabledb.Table, passed
 func askWhetherTimesAreNamed(q *questionnaire, table tabledb.Table, column string, mayRead plan.PartitionAnswer, named func()) {
 	dayOf := func(at time.Time) string { return column + "_@=" + at.Format(time.DateOnly) }
 	var longAgo, gone []string
+	// A bound from long before the table began, such as 1970, only keeps out wrong clocks.
 	for i := range 366 { // every month, day of the month and day of the week
-		longAgo = append(longAgo, dayOf(time.Date(1904, 1, 1+i, 0, 0, 0, 0, time.UTC)))
+		longAgo = append(longAgo, dayOf(table.Retention.Gone[0].From.UTC().AddDate(-2, 0, i)))
 	}
 	for _, name := range table.Retention.StillGone() {
 		p, _ := table.Retention.By.Parse(name)
