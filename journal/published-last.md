@@ -17,6 +17,16 @@ Whether a hook uses the model is known only to the binder, since it may do so th
 statement that uses it, and the adapter then makes the copy and sends that statement again. `BEGIN` is refused likewise, since a later statement could not be resent alone.
 The last statement should not fail after hooks have run. So its casts are made with the new rows, it is explained first, and a merge with a repeated key is staged at once.
 
+## Hooks that change the model's source
+
+That choice guessed that the table of new rows made such a hook safe. But a later failure dropped the table, which by then was the only copy ([M7650](bugs/M7650.md)).
+
+| Option | Verdict |
+|---|---|
+| Keep the table, and have the next run add it | Not built. If the hook left the rows in the source, that run would have them twice, and it cannot tell |
+| Put off that statement, like a grant | Not built. Later statements would overtake it, and might read the source or drop a table that it needs |
+| **Publish just before that statement** | Chosen. The hooks keep their order, and no row is lost, but a later failure leaves the model with its new rows |
+
 ## Grants in hooks
 
 To grant before the publication would open the old rows, which may be the ones that the new model hides. To grant afterwards may fail, as for a mistyped user.

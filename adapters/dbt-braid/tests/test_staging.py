@@ -6,7 +6,7 @@ import subprocess
 from typing import ClassVar
 
 import pytest
-from dbt.adapters.braid.hooks import statements
+from dbt.adapters.braid.hooks import statements, targets
 from dbt.tests.util import run_dbt
 
 # The first hook mends what the last would reject, if k is positive.
@@ -92,7 +92,17 @@ class TestEveryWayToNameTheModel:
         "by_a_view": "create or replace view {{ this.schema }}.v as from {{ this }}; delete from {{ this }} where k = (select max(k) from {{ this.schema }}.v where k > 1)",
         "by_a_macro": "create or replace macro {{ this.schema }}.m() as (select max(k) from {{ this }} where k > 1); delete from {{ this }} where k = {{ this.schema }}.m()",
         "shadowed": "delete from {{ this }} where k in (select shadowed.k from (select 2 as k) shadowed)",
-        "in_a_transaction": "begin; delete from {{ this }}; insert into {{ this }} values (1)",
+        "in_a_transaction": "begin; select error('unseen') from {{ this }} having max(k) != {{ var('k') }}; "
+        "delete from {{ this }}; insert into {{ this }} values (1)",
+        "by_a_local_path": "set local search_path = {{ this.schema }}; select 1; delete from by_a_local_path where k = 2",
+        "in_a_with": "delete from {{ this }} where k in (with in_a_with as (select k + 10 as j from {{ this }}) "
+        "select in_a_with.j - 10 from in_a_with where j = 12)",
+        # In these the name also stands for something else, which has the 2 in a column that the model lacks.
+        "in_another_schema": "delete from {{ this }} where k in (select j from {{ this.schema }}_other.in_another_schema)",
+        "on_another_path": "set search_path = {{ this.schema }}_other; delete from {{ this }} where k in (select j from on_another_path)",
+        "as_an_alias": "delete from {{ this }} where k in (select as_an_alias.j from {{ this.schema }}_other.in_another_schema as_an_alias)",
+        "as_a_prefix": "delete from {{ this }} where k in (select j from {{ this.schema }}.as_a_prefix2)",
+        "in_a_string": "delete from {{ this }} where k = length('{{ this.schema }}.in_a_string') - {{ this.schema | length }} - 10 -- from in_a_string",
     }
 
     @pytest.fixture(scope="class")
@@ -100,6 +110,9 @@ class TestEveryWayToNameTheModel:
         return {f"{name}.sql": incremental(f'post_hook="{hook}"') for name, hook in self.WAYS.items()}
 
     def test_finds_the_new_rows(self, project):
+        project.run_sql(f"create schema {project.test_schema}_other")
+        for table in "_other.in_another_schema", "_other.on_another_path", ".as_a_prefix2":
+            project.run_sql(f"create table {project.test_schema}{table} as select 2 as j")
         for k in 1, 2:
             run_dbt(["run", "--vars", f"k: {k}"])
         assert {name: keys(project, name) for name in self.WAYS} == {name: [1] for name in self.WAYS}
@@ -108,7 +121,7 @@ class TestEveryWayToNameTheModel:
 class TestHooksThatLeaveTheModelAlone:
     @pytest.fixture(scope="class")
     def models(self):
-        hooks = """post_hook=["insert into {{ this.schema }}.log values (1)", "delete from {{ this.schema }}.inbox", "grant select on {{ this }} to {{ var('reader', 'public') }}"]"""
+        hooks = """post_hook=["insert into {{ this.schema }}.log values (1)", "grant select on {{ this }} to {{ var('reader', 'public') }}", "delete from {{ this.schema }}.inbox"]"""
         return {"taken.sql": incremental("unique_key='k', " + hooks, "select k from {{ this.schema }}.inbox")}
 
     def test_run_after_its_query_and_before_it_changes(self, project):
@@ -124,13 +137,71 @@ class TestHooksThatLeaveTheModelAlone:
         assert staged and statements_on(f"{project.test_schema}.taken__dbt_staged") == staged, "the model has been copied"
 
         assert "nobody" in night([3], "--vars", "reader: nobody", expect_pass=False)[0].message
-        assert keys(project, "taken") == [1, 2]
+        assert keys(project, "taken") == [1, 2] and keys(project, "inbox") == [3]
         night("['3', '3.5']", expect_pass=False)
         assert keys(project, "taken") == [1, 2] and keys(project, "inbox") == ["3", "3.5"]
         project.run_sql(f"drop table {project.test_schema}.log")
         night([3], expect_pass=False)
         assert keys(project, "taken") == [1, 2]
         assert project.run_sql("select table_name from information_schema.tables where starts_with(table_name, 'taken__')", fetch="all") == []
+
+
+class TestGrantsThatAHookShows:
+    @pytest.fixture(scope="class")
+    def models(self):
+        hook = "{% if execute and is_incremental() %}{{ 'select typo' if run_query('show grants on ' ~ this) | length != 1 }}{% endif %}"
+        return {"shown.sql": incremental(f'post_hook=["from {{{{ this }}}}", "{hook}"]')}
+
+    def test_are_those_of_the_models_own_name(self, project):
+        run_dbt(["run", "--vars", "k: 1"])
+        project.run_sql(f"grant select on {project.test_schema}.shown to public")
+        run_dbt(["run", "--vars", "k: 2"])
+
+
+class TestHooksThatTakeFromASource:
+    """Each model reads its inbox through a view, and its last hook fails on night 2."""
+
+    WAYS: ClassVar = {
+        "plainly": ["delete from INBOX"],
+        "once_staged": ["from {{ this }}", "truncate INBOX"],
+        "in_a_transaction": ["begin; delete from INBOX; commit"],
+        "across_hooks": ["begin", "delete from INBOX", "commit"],
+        "at_its_first_build": ["delete from INBOX"],
+    }
+
+    @pytest.fixture(scope="class")
+    def models(self):
+        def model(name, hooks):
+            hooks = [hook.replace("INBOX", "{{ this.schema }}." + name + "_inbox") for hook in hooks]
+            hooks.append("select {{ var('last') }}")
+            return incremental(f"post_hook={hooks}", "select k from {{ this.schema }}." + name + "_view")
+
+        return {f"{name}.sql": model(name, hooks) for name, hooks in self.WAYS.items()}
+
+    def test_lose_no_row_and_repeat_none(self, project):
+        tables = [f"{project.test_schema}.{name}" for name in self.WAYS]
+        for table in tables:
+            project.run_sql(f"create table {table}_inbox as select 1 as k")
+            project.run_sql(f"create view {table}_view as from {table}_inbox")
+        run_dbt(["run", "--vars", "last: 1", "--exclude", "at_its_first_build"])
+        for table in tables:
+            project.run_sql(f"insert into {table}_inbox values (2)")
+        failures = run_dbt(["run", "--vars", "last: typo"], expect_pass=False)
+        assert ["typo" in failure.message for failure in failures] == [True] * len(tables)
+        run_dbt(["run", "--vars", "last: 1"])
+        assert {name: keys(project, name) for name in self.WAYS} == {name: [1, 2] for name in self.WAYS}
+
+
+@pytest.mark.parametrize("statement, changed", [
+    ('/* update u */ DELETE\nFROM "braid"."Raw"."t" where v = \'into w\'', ['"braid"."raw"."t"']),
+    ("with old as (from u) update only raw.t set k = 1", ["raw.t"]),
+    ("drop table if exists t, raw.u", ["t", "raw.u"]),
+    ("insert overwrite t from u", ["t"]),
+    ("create or replace table t as from u", ["t"]),
+    ("select updated from t", []),
+])  # fmt: skip
+def test_what_a_statement_changes(statement, changed):
+    assert targets(statement) == changed
 
 
 class TestPreHooks:

@@ -7,7 +7,7 @@ from typing import Any
 import agate
 from dbt.adapters.base import BaseRelation, Column, available
 from dbt.adapters.braid.connections import BraidConnectionManager, logger
-from dbt.adapters.braid.hooks import Model
+from dbt.adapters.braid.hooks import Model, path_of
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.exceptions import DbtRuntimeError
 
@@ -91,11 +91,35 @@ class BraidAdapter(SQLAdapter):
         return wanted
 
     @available
-    def with_model(self, relation: BaseRelation, state: str, put_off: list[str], *stage: Any, caller: Callable[[], str]) -> str:
-        """Runs the body of a call block with a model in one of the states of hooks.Model. A hidden one may be given
-        a macro that stages it, and that macro's arguments."""
-        with self.connections.running_hooks_of(Model(relation, state, put_off, partial(*stage) if stage else None)):
+    def with_model(self, relation: BaseRelation, state: str, put_off: list[str], caller: Callable[[], str]) -> str:
+        """Runs the body of a call block with a model in one of the states of hooks.Model."""
+        with self.connections.running_hooks_of(Model(relation, state, put_off)):
             return caller()
+
+    @available
+    def publish_after(
+        self, relation: BaseRelation, query: str, put_off: list[str], publish: list[Any], stage: list[Any] | None = None,
+        *, caller: Callable[[], str],
+    ) -> str:
+        """Runs a model's post-hooks, which are the body of a call block, and publishes it after them, or before the first
+        that changes a source of the query. publish and stage are each a macro and its arguments. Without stage, it is staged."""
+        model = Model(relation, "hidden" if stage else "staged", put_off, partial(*stage) if stage else None, partial(*publish))
+        model.sources = self._sources_of(query, model) if query else []
+        with self.connections.running_hooks_of(model):
+            printed = caller()
+        if model.state != "published":
+            partial(*publish)()
+        return printed
+
+    def _sources_of(self, query: str, model: Model) -> list[str] | None:
+        try:
+            _, plan = self.execute(f"explain {query}", fetch=True)
+        except DbtRuntimeError as error:  # the query may need its header's local settings
+            logger.debug(f"the sources of {model.relation} are not known: {error}")
+            return None
+        read = [found[1] for (line,) in plan if (found := PLAN_READS.fullmatch(line or ""))]
+        own = path_of(str(model.relation))
+        return [name for name in read if ["public", *path_of(name)][-2:] != own]
 
     @available
     def standing_for(self, relation: BaseRelation) -> BaseRelation:
@@ -215,6 +239,7 @@ class BraidAdapter(SQLAdapter):
         return exact_column(column, type_, answer[0][0], values)
 
 
+PLAN_READS = re.compile(r"  read +(.+)")
 MOST_WIDENINGS, TYPES_CHANGED = 5, re.compile("when this statement was sent, and is now|has other types than when it was created")
 # A column widens only within one of these. So nothing becomes text or gains a time zone, and a decimal stays exact.
 FAMILIES = [re.compile(names, re.DOTALL) for names in (

@@ -15,7 +15,8 @@ from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql import SQLConnectionManager
 from dbt_common.exceptions import DbtDatabaseError
 
-from dbt.adapters.braid.hooks import MUST_BE_STAGED, PUT_OFF, Model, statements
+from dbt.adapters.braid import hooks
+from dbt.adapters.braid.hooks import MUST_BE_STAGED, PUT_OFF, Model
 from dbt.adapters.braid.silence import KEEPALIVE, SILENCE_S, watched
 
 logger = AdapterLogger("braid")
@@ -95,9 +96,31 @@ class BraidConnectionManager(SQLConnectionManager):
     def add_query(self, sql, *args, **kwargs):
         if not (model := self.model) or model.state == "frozen":
             return self._send(sql, *args, **kwargs)
-        for statement in statements(sql) or [NOTHING]:
-            result = self._send_for(model, statement, *args, **kwargs)
+        # SET LOCAL ends with its message, so each later statement is sent with it, and with any SET that may override it.
+        statements, carried = hooks.statements(sql) or [NOTHING], []
+        for i, statement in enumerate(statements):
+            code, is_alone = hooks.code_of(statement), not in_transaction(self.get_thread_connection().handle)
+            self._publish_before(model, statements[i:] if hooks.BEGINS.match(code) else [statement])
+            result = self._send_for(model, "\n;".join([*carried, statement]) if is_alone else statement, *args, **kwargs)
+            if not is_alone or hooks.ENDS_SETTINGS.match(code):
+                carried = []
+            elif (hooks.SETS if carried else hooks.SETS_LOCALLY).match(code):
+                carried.append(statement)
+        self._publish_before(model, [])
         return result
+
+    def _publish_before(self, model: Model, statements: list[str]) -> None:
+        """Once a hook has changed a source, a retry could not compute the new rows again, so no failure may discard them.
+        A transaction that an earlier hook has begun would hold the publication too, which therefore follows its end."""
+        if not model.publish or model.state == "published":
+            return
+        model.is_due |= any(model.is_source(name) for statement in statements for name in hooks.targets(statement))
+        if model.is_due and not in_transaction(self.get_thread_connection().handle):
+            with self.running_hooks_of(None):
+                model.publish()
+                model.state = "published"
+                while model.put_off:
+                    self._send(model.put_off.pop(0))
 
     def _send_for(self, model: Model, sql: str, *args: Any, **kwargs: Any) -> Any:
         try:

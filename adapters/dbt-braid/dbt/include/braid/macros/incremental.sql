@@ -15,9 +15,8 @@
   {% do braid_revoke_others(relation) %}
   {% set put_off = braid_put_off_grants() %}
   {% if braid_loses_values(relation, sql) or braid_may_break_contract(relation) %}
-    {% call(staged) braid_stage(relation, grown=existing) %}
+    {% call(staged) braid_stage(relation, put_off, grown=existing) %}
       {% do braid_grow(staged, strategy) %}
-      {% do braid_run_post_hooks_on_staged(put_off) %}
     {% endcall %}
   {% elif braid_has_post_hooks() %}
     {% do braid_grow_after_hooks(relation, strategy, put_off) %}
@@ -79,12 +78,14 @@
     {% if braid_may_fail(growth, rows) %}
       {% do braid_stage_new_rows(run) %}
     {% endif %}
-    {% call adapter.with_model(this, 'staged' if run.get('version') else 'hidden', put_off, braid_stage_new_rows, run) %}
-      {% do braid_run_hooks(post_hooks, true) %}
-    {% endcall %}
-    {% do braid_publish_staged(relation, run.version) if run.get('version') else braid_run_main(growth) %}
+    {% set stage = none if run.get('version') else [braid_stage_new_rows, run] %}
+    {% do braid_run_post_hooks_and_publish(relation, put_off, [braid_publish_new_rows, run, growth], stage) %}
   {% endcall %}
   {% do adapter.tidy_up(get_drop_sql(rows)) %}
+{% endmacro %}
+
+{% macro braid_publish_new_rows(run, growth) %}
+  {% do braid_publish_staged(run.relation, run.version) if run.get('version') else braid_run_main(growth) %}
 {% endmacro %}
 
 {% macro braid_stage_new_rows(run) %}

@@ -27,9 +27,8 @@
   {% do braid_revoke_others(relation) %}
   {% set put_off = braid_put_off_grants() %}
   {% if braid_has_post_hooks() or existing is not none and existing.type != kind %}
-    {% call(staged) braid_stage(relation) %}
+    {% call(staged) braid_stage(relation, put_off) %}
       {% do braid_run_main(braid_create(kind, staged, query)) %}
-      {% do braid_run_post_hooks_on_staged(put_off) %}
     {% endcall %}
   {% else %}
     {% do braid_run_main(braid_create(kind, relation, query)) %}

@@ -10,12 +10,11 @@
   {% do pre_hooks.clear() %}
   {% do post_hooks.clear() %}
   {% if hooks | selectattr('transaction') | list %}
-    {% call(staged) braid_stage(relation, grown=load_cached_relation(this)) %}
+    {% call(staged) braid_stage(relation, put_off, grown=load_cached_relation(this)) %}
       {% call adapter.with_model(this, 'staged', []) %}
         {% do dbt.materialization_snapshot_default() %}
       {% endcall %}
       {% do post_hooks.extend(hooks) %}
-      {% do braid_run_post_hooks_on_staged(put_off) %}
     {% endcall %}
   {% else %}
     {% do dbt.materialization_snapshot_default() %}

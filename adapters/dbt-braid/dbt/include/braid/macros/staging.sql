@@ -2,13 +2,13 @@
    several statements, or that a post-hook uses, is made in a staged table, which then takes the model's name.
    Until then the model's readers have its old rows. #}
 
-{# The body is given the staged relation. If `grown` is set, that begins as a copy of it. #}
-{% macro braid_stage(relation, grown=none) %}
+{# The body is given the staged relation, and the post-hooks follow it. If `grown` is set, that begins as a copy of it. #}
+{% macro braid_stage(relation, put_off, grown=none) %}
   {% set body, staged = caller, adapter.staged(relation) %}
   {% call adapter.undo_on_failure([get_drop_sql(staged)]) %}
     {% set version = braid_begin_staged(staged, grown) %}
     {% do body(staged) %}
-    {% do braid_publish_staged(relation, version) %}
+    {% do braid_run_post_hooks_and_publish(relation, put_off, [braid_publish_staged, relation, version]) %}
   {% endcall %}
 {% endmacro %}
 
@@ -43,9 +43,10 @@
   {% do adapter.commit() %}
 {% endmacro %}
 
-{# The hooks are written for the model's own name. #}
-{% macro braid_run_post_hooks_on_staged(put_off) %}
-  {% call adapter.with_model(this, 'staged', put_off) %}
+{# The hooks are written for the model's own name. A view or a seed has no rows that they could take from a source. #}
+{% macro braid_run_post_hooks_and_publish(relation, put_off, publish, stage=none) %}
+  {% set query = sql if braid_has_post_hooks() and not relation.is_view and model.resource_type != 'seed' else '' %}
+  {% call adapter.publish_after(this, query, put_off, publish, stage) %}
     {% do braid_run_hooks(post_hooks, true) %}
   {% endcall %}
 {% endmacro %}
