@@ -1,7 +1,7 @@
 # M7557: A load now and then aborts another that runs beside it from the same folder.
 
 Kind: other promise
-Status: open
+Status: fixed
 
 ## Who found it
 
@@ -19,7 +19,7 @@ With 8 to 20 commands at once on a busy machine, each loading its own file of on
 
 ## The fix
 
-None yet. The finder proposed this. Lock the file under a temporary name, and then rename it.
+The file is made and locked under another name, and is then renamed. It cost nothing.
 
 ## The test
 
