@@ -19,7 +19,7 @@ with plain("a/1") as c:
         words = [*slowly, BRAID, "load", table, write(c, f"{table}/in/1.csv", [1])]
         env = {**os.environ, "BRAID_PROFILE": str(c.root / "admin.yaml")}
         first = subprocess.Popen(words, env=env, text=True, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, start_new_session=True)
-        eventually(lambda: files_under(cache, "*.load-*"), "the first command had begun its load")
+        eventually(lambda: files_under(cache, "*.load-*") + files_under(cache, "draft*"), "the first command had made its file")
         os.killpg(first.pid, signal.SIGSTOP)
         try:
             c.must("load", table, write(c, f"{table}/{second_folder}/2.csv", [2]))

@@ -27,4 +27,4 @@ Nothing. The product is unchanged.
 
 ## The test
 
-The same one. It fails if `spillSums.agrees` is made to accept every read.
+The same one. By reading, it fails if `spillSums.agrees` is made to accept every read; that was not run.

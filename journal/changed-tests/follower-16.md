@@ -9,3 +9,7 @@
 | The same | A standby does not count as an open load, and each run goes on until the follower has caught up | A running follower always has one |
 | `run/load/rejects_test.go` | The follower is given its site | A new field of its configuration |
 | `serve/service/access_test.go`, `serve/budget/every_call_test.go` | They list the two new calls | |
+
+## M7557's script
+
+After the fix it waited for the file's final name, which is there only from the lock to the load's end. It missed that moment twice. It now also accepts the draft's name, and so stops the loader at the same step as before the fix: the file is made, and not yet locked. It still shows the bug on a97ca6ca.
