@@ -17,3 +17,18 @@
 | Readers forgave any debt for files that a dark site had passed over | None is ever due, so such a wait fails the run |
 | After a restore, every site forgave the whole table, and a job could lack the lots since the backup | Nothing is forgone. Loading the lots again must release the job, and no job may lack one |
 | A site that came back empty forgave every table unseen | A job must first say that it waits for that site's newest loads. Only the tables that the site has loaded are forgone |
+
+## Second reading
+
+A reader who changed none of these tests compared each with its old form. That was by reading, and nothing was run.
+
+| Test | As strict? | Remarks |
+|---|---|---|
+| Z1's reproduction | Yes | The wait is due, since a confirmed correction is gone, and the script demands it first. Only the control is forgone. The table and the output that it judges must answer with no remedy |
+| M2277's reproduction | Yes | It demands the wait first, and a confirmed load is really gone |
+| `TestWorkForAForgottenPinDoesNotCount` | Yes | Both logs are deleted, so the wait is the promised one. The faults and the rows are the same. It does not demand the wait, but M7405's script does |
+| Z20's reproduction | Yes | The verdict ignored the rows of a refused restore before too. The control must still be accepted, and give 1001 |
+| `TestALogThatMayHaveLostWritesOwesEachGrantedTableOnce` | Yes | A restore alone must still owe nothing, and a lost log must owe once |
+| `TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile` | Yes | The old expectation was a bug. The new test beside it demands that sound loads are kept with no debt |
+| The check's wipes, dark sites and restores | Yes, stricter | More disks are wiped, less is forgone, and no job may lack a lot after a restore |
+| `take_advice` in `check/debts.py` | **Not quite** | Once a site has lost its log, every later wait for a lost log there is forgone, for the rest of the run. A debt that came back after `braid forgo`, at a restart for example, would pass. Before, such a wait ran out the patience. Forgo once for each recorded loss, and fail on a wait that is seen after that has ended |

@@ -19,3 +19,17 @@
 | `TestAStagingTableIsMadeAtTheHomesOfItsInput` | Its links have 20 Mbps again ([M7451](../bugs/M7451.md)) |
 | The pacer's model | It can let a burst through. That is off in the older tests |
 | `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` | It harms every block and not just the first, which may be a gap. It demands the same error ([M6008](../bugs/M6008.md)) |
+
+## Second reading
+
+A reader who changed none of these tests compared each with its old form. That was by reading, and nothing was run.
+
+| Test | As strict? | Remarks |
+|---|---|---|
+| M2744's reproduction, and the second partitions that need no flag | Yes | The script equals that of c29452b6. These tests no longer apply a remedy |
+| The refusals on a second day or hour | **No, as the page says** | At a97ca6ca `scans.csv` and `scans-2.csv` were refused on the second day, and so were an attached file's equal second hour and like second day. Now they count. Each has the same input as a sound snapshot, so no test can demand both. Only reversing the limit [M2356](../bugs/M2356.md) would bring them back |
+| "a file that is moved to another day and changed" | Yes | It only gains a case |
+| `TestACopySurvivesFaults`, `TestAStagingTableIsMadeAtTheHomesOfItsInput` | Yes, stricter | The rest is gone, and the links are as fast as they first were |
+| `TestBraidChoosesKeysAndJoinsTheirFamilies` | Yes | It still leaves the cluster idle for a move, as the rest of 5 s did |
+| The pacer's model | Yes | With no bucket it computes the same |
+| `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` | **No** | More harm is easier to notice. One flipped bit or zeroed page in a file had to be found, and now any one of many will do, so a check that skipped most blocks would pass. `TestABitThatFlipsInDuckDBsSpillFailsTheQuery` has single bits, but not for each kind of file. Harm just one block that is known to be live, for example one that the first query has read and that has not been written since |
