@@ -26,3 +26,5 @@ A reader who changed none of these tests compared each with its old form. That w
 | The follower without its state | Yes, stricter | It must reach exactly 305 rows |
 | The standby in `followed.expect` | **Not quite** | It allowed no open load, and now allows any number of standbys. One that a crashed follower left behind would pass, and would hold jobs a minute later. Only `TestADeadFollowerHoldsJobsUntilItHasCaughtUpOrIsRetired` counts them, and it ends each standby before the restart. Allow at most one in `expect` |
 | `rejects_test.go`, and the two lists of calls | Yes | They only gain a field and two names |
+
+`followed.expect` now allows only one standby, and one more for each state that the test has deleted.

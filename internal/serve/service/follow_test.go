@@ -28,6 +28,8 @@ type followed struct {
 	stop   func()
 	// reports has all that were sent.
 	reports []*api.FollowRequest
+	// lostStates counts the earlier followers, each of which leaves a standby until it is retired.
+	lostStates int
 }
 
 func (c *cluster) follow(t *testing.T) *followed {
@@ -78,8 +80,8 @@ func (f *followed) expect(t *testing.T, rows int64) {
 	f.run()
 	tail := f.tail()
 	open := slices.DeleteFunc(slices.Clone(tail.Open), tabledb.IsStandby)
-	if got := f.rows("t"); got != rows || len(open)+len(tail.Owed.Partitions) != 0 {
-		t.Fatalf("the table has %d rows, want %d; %d loads are open, and %v", got, rows, len(open), tail.Owed.Owing)
+	if got := f.rows("t"); got != rows || len(tail.Open) > 1+f.lostStates || len(open)+len(tail.Owed.Partitions) != 0 {
+		t.Fatalf("the table has %d rows, want %d; %d loads are open, and %v", got, rows, len(tail.Open), tail.Owed.Owing)
 	}
 }
 
@@ -114,6 +116,7 @@ func TestAFollowerCountsEachRowOnceThoughItCrashesOrLosesItsState(t *testing.T) 
 	}
 
 	must(0, os.Remove(filepath.Join(f.state, "state")))
+	f.lostStates++
 	write(f.logs, "day=1/app.csv", scansHeader+scans(100, 300)+strings.Repeat(heartbeat, 5))
 	f.expect(t, 305)
 }
