@@ -17,3 +17,7 @@ A reader who changed none of these tests compared each with its old form. That w
 | `replace.txtar`, `TestAReplacedFileStaysOutInAnyOrderOfItsFolders` | Yes | The old files must still add no row, and other paths are still refused |
 | `TestWhatALeavingNodeHasIsReadBackWhateverItsLeadLists`, and the model in `run/fold` | Yes | The old cases and draws are the same |
 | `TestAFarSiteIsNotOvertakenForEver` | **No** | The run that failed, with three tries at asking and one drop, now passes. So does a drop that always needs four writes. The argument is sound, since `kv/turn.go` cannot stop a write that is already on its way. But the test allows the third try whether or not there was such a write. Let the test control that race: demand at most three writes when none is on its way, and allow four only in a second case that holds one back on purpose |
+
+## After the second reading
+
+`TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` demanded that the heir refuse a replaced file. Since [M6006](../bugs/M6006.md) such a file is skipped, so it now demands "nothing to load". The sum that follows is checked as before. No second reader has seen this.

@@ -1,5 +1,5 @@
 # /// script
-# dependencies = ["scikit-learn==1.9.1", "pyarrow"]
+# dependencies = ["scikit-learn==1.9.1", "pyarrow", "threadpoolctl"]
 # ///
 """Trains a model on made-up parcels, writes a night of others for each site, and scores that night on this machine."""
 
@@ -11,7 +11,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from sklearn.ensemble import HistGradientBoostingClassifier
+from threadpoolctl import threadpool_limits
 
+# So small a model gains nothing from threads, and on a busy machine those wait for each other for minutes.
+threadpool_limits(1)
 HERE, ROUTES = Path(__file__).parent, 4
 ROWS = int(sys.argv[1]) if len(sys.argv) > 1 else 50_000
 random = np.random.default_rng(1)

@@ -314,7 +314,7 @@ func TestADrainMovesOrGivesUpOnlyItsOwnSitesRows(t *testing.T) {
 	c.Check(c.Submit("a", rollup))
 
 	c.Do("b", "load", "moved", dir+"/new")
-	if said, err := c.Braid(c.Context(), "b", "load", "moved", dir+"/old"); err == nil {
+	if said := c.Do("b", "load", "moved", dir+"/old"); !strings.Contains(said, "nothing to load") {
 		t.Errorf("the heir took the replaced file again: %s", said)
 	}
 	if got := c.Do("a", "sql", "SELECT sum(n) AS n FROM moved"); got != "n\n110\n" {
