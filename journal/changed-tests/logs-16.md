@@ -32,3 +32,8 @@ A reader who changed none of these tests compared each with its old form. That w
 | `TestARestoreKeepsOnlyTheLoadsThatCannotDoubleAFile` | Yes | The old expectation was a bug. The new test beside it demands that sound loads are kept with no debt |
 | The check's wipes, dark sites and restores | Yes, stricter | More disks are wiped, less is forgone, and no job may lack a lot after a restore |
 | `take_advice` in `check/debts.py` | **Not quite** | Once a site has lost its log, every later wait for a lost log there is forgone, for the rest of the run. A debt that came back after `braid forgo`, at a restart for example, would pass. Before, such a wait ran out the patience. Forgo once for each recorded loss, and fail on a wait that is seen after that has ended |
+
+## After the second reading
+
+`TestALogWaitsForMostVotersUntilTheyAreLostForGood` failed in about one run of ten. Since [M7002](../bugs/M7002.md) a survivor that does not lag proves whole and keeps its epoch, and the test left that to chance.
+It now also deletes the wiped node's record of its position, so that the loss is real and the new epoch is due. Its demands are the same. No second reader has seen this.

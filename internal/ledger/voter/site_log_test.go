@@ -150,6 +150,7 @@ func TestALogWaitsForMostVotersUntilTheyAreLostForGood(t *testing.T) {
 	s.write()
 	s.kill(s.nodes...)
 	s.wipe("a/0")
+	s.check(os.RemoveAll(s.memoOf("a/0"))) // with that, a/2 could prove whole whenever it happened not to lag
 	s.start("a/0", "a/2")
 	if err := s.logs["a/0"].replaceVoters(s.ctx); !errors.Is(err, errAwaitingVoters) {
 		t.Fatalf("with one voter lost and one down the lead gives %v, want it to wait", err)
