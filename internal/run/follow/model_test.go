@@ -306,9 +306,7 @@ func playWorld(t *testing.T, seed uint64) map[string]int {
 
 func TestEachLineCountsOnceInAWorldOfRotationsAndFaults(t *testing.T) {
 	seeds, reached := uint64(24), map[string]int{}
-	if testing.Short() {
-		seeds = 8
-	} else if more := os.Getenv("BRAID_SEEDS"); more != "" {
+	if more := os.Getenv("BRAID_SEEDS"); more != "" {
 		must(fmt.Sscan(more, &seeds))
 	}
 	for seed := range seeds {
