@@ -112,6 +112,9 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Residency as a constraint on the matching](residency-placement.md): column lineage, regions for each stage, and hash buckets for restricted keys
 - [Late sites](late-sites.md): a site is late by its own partitions and not by a clock; loads that never stopped starved the pin
 - [Watermarks](watermarks.md): a date that comes piece by piece stays open; a declared table goes by each site's second latest row, and by what it states
+- [Waiting by default](waiting-by-default.md): a job needs every date that it cannot be shown not to read
+- [Two clocks](two-clocks.md): a column's times and a folder's dates are no longer compared as if both were in UTC
+- [The order of nights that have ended](order-of-nights.md): what the checks between nights did not see
 - [Declare the night's date](two-dates.md): a site owes both of two dates until one is declared, and a pattern of a time names every date; four places where the first design was wrong
 - [A job that reads its own last output](own-output.md): refused nights keep their turns, and a warning of a missing day ends with the run that adds it
 - [The short way](short-way.md): a small job in four round trips, by working beside its first write and putting its checks into guards
@@ -158,6 +161,9 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The whole table](whole-tables.md): what a change may go by while a site is dark, the copies that a merge needs, and healing a merged load
 - [Each site owns its ingest](site-ingest.md): a log at each site, cuts in place of provisional pins, barriers and folds
 - [The site's log](site-log.md): two voters that can each go on alone, why a site waits for silent voters, and epochs inside revisions
+- [A site's log against the ledger](logs-and-restores.md): either can go back in time without the other, and now that is noticed
+- [A site that has fallen behind](recovering-from-a-backlog.md): merges go before jobs, and a job's questions no longer cost more as the tail grows
+- [Following by ranges](following-by-ranges.md): the site knows which bytes of which file it has, and the follower asks it
 - [Following a folder](following.md): new bytes are copied into a batch; why each row counts once through rotations; behind rsyslog and logrotate
 - [Five quick gains in ingest](ingest-quick-gains.md): other loaders, recent notices, one write for an outbox, an index of files, and splits sent to their holders
 - [Parsing once](parsing-once.md): a quick parser that never refuses, and statistics from a tap in the writer's query; why CSV stays short of 100 MB a CPU second
@@ -198,6 +204,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Testers' reports](testers): what independent testers (models) tried after 0e9a68e2, what held, and their untried leads
 - [The failures of a recorded check](last-recorded-check.md): why twelve of sixteen seeds failed, and the two bugs behind some of them
 - [Runs of CI](ci-runs.md): every full run since 0e9a68e2, and the cause of each failure
+- [Why slow tests failed](failures.md): a cause and a fix for each failure in the record of results
 
 ## Measuring
 

@@ -227,3 +227,19 @@ CI had refused 2bac064f, since `TestManyFailedCommandsOweNothingOnceEachHasBeenR
 | 8177f54b | Eight developers' work | Stopped after 32 minutes, since the code had moved on. Two tests of `cmd/braid` failed, in which a load went on without a bad partition and forgot that debt. 2103469b had mended that meanwhile |
 | bbcd6652 | The same | The reproductions alone, stopped after about 570. M2233 showed again, since a prepared Flight write lost its warning. Mended in c97cd98b |
 | c97cd98b | Light work on two cores | **The whole of CI passed,** in 60 minutes, with 706 tests |
+
+## The runs that brought in disk format 16
+
+| Commit | Beside | Result |
+|---|---|---|
+| 60538c42 | Eight developers' work; it had 18 cores, at a low priority | Stopped by hand after 30 minutes, since the code had moved on. The quick tests, the simulator and the judge's tests passed. One slow test failed |
+| f2063427 | The same | Not CI, but the slow tests without the race detector, and the reproductions. All 777 of those were as expected. Four Go tests failed, and the dbt adapter's were stopped before their end |
+| 85fe577f | Nothing | The quick tests failed after a minute |
+
+| Failed | Cause | What was done |
+|---|---|---|
+| `TestANodesKeyCannotLoadAsAnotherSite`, in the first two | A log could not begin its new epoch | [Mended](failures.md) |
+| `TestTutorials` | An example's `prepare.py` hung for 14 minutes. That its threads had too few cores is an inference | It now uses one thread |
+| `TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` | It expected what [M6006](bugs/M6006.md)'s fix had changed | [The test was changed](changed-tests/tables-16.md) |
+| `TestALogWaitsForMostVotersUntilTheyAreLostForGood`, once in ten | Since [M7002](bugs/M7002.md), a survivor that proves whole goes on, and the test's survivor sometimes could | [The test now deletes that proof](changed-tests/logs-16.md) |
+| `TestEachLineCountsOnceInAWorldOfRotationsAndFaults`, at 85fe577f | It demands that its seeds reach every step, and the eight that it played under `-short` never stopped the follower | It plays all 24 there too |

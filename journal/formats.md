@@ -144,3 +144,6 @@ Format 13 adds the sites' logs, merged loads and deletion vectors. A release tha
 
 Format 14 adds moves of SQL tables, Python functions, their environments, and a load's rejected lines. A release that does not know of them would delete an environment's files, and would read rejected lines as rows. A job's record also counts its probes' bytes.
 In a site's log it also divides a loader's debt into pages, marks the debts of files that may count twice, and lets a cut name batches.
+
+Format 16 adds a log's timelines and its receipts of confirmed loads, the drops that a site has missed, the range of a follower's file that each part holds, each Kafka sink's time, and the conditions of a write.
+A release that does not know of them would trust a log that has gone back in time, and would let jobs finish without the loads that a restore forgot. A follower's state gains its files' identities, which it fills in when a round first meets each file.

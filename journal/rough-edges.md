@@ -37,3 +37,6 @@ Rare waits, slow cases and reports without a reproduction, as they stood at disk
 - A query on an attached table is bound before its files are listed again, so it is refused if it needs a type that only the new files bring. Run `braid attach` again first.
 - Where a site's ports drop jumbo frames, its leads may stand aside in turn while jobs wait ([M2882](bugs/M2882.md), by reading only). Give all ports the same MTU.
 - Old voters that come back after a restore still form a quorum until they reach a node that knows of it ([why](bugs/X5.md)).
+- The tester who set braid up from its manual found these as M6009, which has no script and so no file of its own. The install command and the watermark's lag are mended in the manual. Still open:
+  the archive of `make dist` has 79 links to `journal/`, `check/` and `internal/`, which it lacks; the tutorial shows an `exit 1` that only a shell with `pipefail` prints;
+  and a first load says that a text column "looks like dates" if all its values are empty (`lookalikes` in `internal/run/load/doubts.go`).
