@@ -18,6 +18,8 @@ The batches stay, since they make a load safe to repeat and outlast the deletion
 4. **A standby.** The follower keeps an announcement open that has no partitions. It holds the watermark, and becomes a debt
    if it is not renewed. The follower has a loader's name to itself, and each report says which of that name's debts still stand.
 
+The loader's reader changed too. Generated variants of a CSV file and of a file of JSON lines gave the same results before and after.
+
 ## The options
 
 | Question | Option | Outcome |
