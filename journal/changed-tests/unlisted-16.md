@@ -25,3 +25,16 @@ The other changed files that no page names only gain new tests. No file of tests
 - `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` should harm one block that is known to be read.
 - `take_advice` in check/debts.py should forgo once for each lost log, and fail on a later wait.
 - No second reader has seen the last changes to M7557's script, `followed.expect` and `TestHooksThatLeaveTheModelAlone`.
+
+## The last changes, as another reader judged them
+
+This reader wrote none of them, and ran nothing.
+
+| Test | Verdict | What is left |
+|---|---|---|
+| M7557's script | Stricter. It now stops the loader between making a file and locking it, which is the bug's window | |
+| `followed.expect`, in `internal/serve/service` | Stricter than its previous form | It could check that the one extra standby after a lost state is the old loader's |
+| `TestHooksThatLeaveTheModelAlone` | **Weaker, since promise 75 was narrowed for [M7650](../bugs/M7650.md).** The failing grant now comes before the hook's delete. The old assertion required a row to be in neither table | Add the old order as a second case, and demand that the row is in exactly one table straight after the failure. The whole promise needs a way to defer or undo the delete |
+| `TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` | As strict | |
+| `TestALogWaitsForMostVotersUntilTheyAreLostForGood` | As strict | No test plays one wiped voter whose note of its position is kept, beside one that is down and then removed |
+| `TestEachLineCountsOnceInAWorldOfRotationsAndFaults` | Stricter, with 24 seeds in place of eight under `-short` | |
