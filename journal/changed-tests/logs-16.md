@@ -36,4 +36,4 @@ A reader who changed none of these tests compared each with its old form. That w
 ## After the second reading
 
 `TestALogWaitsForMostVotersUntilTheyAreLostForGood` failed in about one run of ten. Since [M7002](../bugs/M7002.md) a survivor that does not lag proves whole and keeps its epoch, and the test left that to chance.
-It now also deletes the wiped node's record of its position, so that the loss is real and the new epoch is due. Its demands are the same. No second reader has seen this.
+It now also deletes the wiped node's record of its position, so that the loss is real and the new epoch is due. Its demands are the same. [Another reader](unlisted-16.md) found it as strict.

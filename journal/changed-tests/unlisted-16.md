@@ -24,7 +24,6 @@ The other changed files that no page names only gain new tests. No file of tests
 - `TestAFarSiteIsNotOvertakenForEver` allows four writes where it allowed three. It should demand three unless a rival's write is held back on purpose.
 - `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` should harm one block that is known to be read.
 - `take_advice` in check/debts.py should forgo once for each lost log, and fail on a later wait.
-- No second reader has seen the last changes to M7557's script, `followed.expect` and `TestHooksThatLeaveTheModelAlone`.
 
 ## The last changes, as another reader judged them
 
