@@ -20,4 +20,4 @@ A reader who changed none of these tests compared each with its old form. That w
 
 ## After the second reading
 
-`TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` demanded that the heir refuse a replaced file. Since [M6006](../bugs/M6006.md) such a file is skipped, so it now demands "nothing to load". The sum that follows is checked as before. No second reader has seen this.
+`TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` demanded that the heir refuse a replaced file. Since [M6006](../bugs/M6006.md) such a file is skipped, so it now demands "nothing to load". The sum that follows is checked as before. [Another reader](unlisted-16.md) found it as strict.
