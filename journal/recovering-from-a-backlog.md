@@ -3,7 +3,7 @@
 On 99 machines, jobs on a busy table took 50 to 400 s after a fault, and did not return to their calm 10 to 16 ([M5601](bugs/M5601.md)).
 The lead spent up to 78% of its time on jobs' questions, each of which cost more the longer the tail was. That left less time to merge, so the tail grew.
 
-**The costs that were profiled are gone, by counts of work. That a site returns to its calm speed is not shown:** the runs below are too small and too noisy, and none got back to it within its minute.
+**The costs that were profiled are gone, by counts of work. That a site returns to its calm speed is not shown:** the runs below are small and short. After a cut the new code recovers sooner, and after an overload neither version's jobs were back to it when the runs ended.
 
 ## The decisions
 
@@ -53,6 +53,25 @@ Two earlier runs confined a node that was not the lead, and had eight jobs in fl
 | With M5601's fix, 15 a second, a cut of 240 s; stopped before its last check | 14.9; 8.5; 12 (26) | 15.3; 1.9; 6.0 (53) | 14.2; 2.1; 5.6 (44) |
 
 The wrong guess was that M5601 would show after a cut at this size. What showed was M7152. The run on separate machines has to be repeated.
+
+## Old and new in turns
+
+These ran on 32 cores of their own, three times each: `run.py peak --seconds 15`, and then `recover.py --rate 20 --span 20 --cut 90 --overload 20`. Every answer was right. A cell has the three runs in order, and times are medians in seconds.
+
+| | a97ca6ca | e432f1f4 |
+|---|---|---|
+| The most loads a second | 356, 215, 417 | 120, 392, 377 |
+| Seconds for which the cores waited for their host, in the whole run | 38, 227, 3 | 902, 14, 20 |
+| A job when calm | 1.6, 1.3, 1.2 | 1.8, 1.2, 1.4 |
+| Jobs that ended in the first 20 s after the cut | 30, 8, 5 | 30, 30, 30 |
+| A job in the next 20 s | 2.5, 10.2, 8.8 | 2.5, 4.3, 2.9 |
+| A load during the overload | 0.53, 0.22, 0.26 | 0.79, 0.54, 1.17 |
+| A job in the first 20 s after it | 2.9, 5.0, 15.3 | 11.0, 6.2, 5.1 |
+| A job in the next 20 s | 3.9, 3.9, 6.5 | 4.1, none ended, 4.6 |
+| Jobs in all | 95, 88, 85 | 95, 95, 95 |
+
+The peak rate shows no difference; its two low runs are those whose host was crowded. **Loads were slower during the overload in every new run,** and the cause was not traced.
+The old code did not collapse at this size, with a backlog of 1,800 loads, so these runs do not show that the collapse is mended.
 
 ## What still grows
 

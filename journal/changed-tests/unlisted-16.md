@@ -23,6 +23,7 @@ The other changed files that no page names only gain new tests. No file of tests
 
 - `TestAFarSiteIsNotOvertakenForEver` allows four writes where it allowed three. It should demand three unless a rival's write is held back on purpose.
 - `TestHarmToAnyKindOfDuckDBsSpillsFailsTheQuery` should harm one block that is known to be read.
+- `TestSlicesAreEvictedFromAFullDisk` should lose the load before its kill, once [M7006](../bugs/M7006.md) is mended.
 - `take_advice` in check/debts.py should forgo once for each lost log, and fail on a later wait.
 
 ## The last changes, as another reader judged them

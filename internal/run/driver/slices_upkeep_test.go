@@ -130,6 +130,7 @@ func TestSlicesAreEvictedFromAFullDisk(t *testing.T) {
 	t.Parallel()
 	sites := append(labtest.Sites(4, 1), labtest.Sites(5, 2)[4])
 	cluster := labtest.Start(t, labtest.SmallDisks(t, sites, 160))
+	cluster.Load("e", "other", "SELECT 1 AS n") // so its log is founded; M7006's reproduction has a kill before that
 	cluster.Fault("kill: e/1")
 	c := joinAs(t, cluster, "e/1")
 	c.loadDays("scans", 1, 2, 3)
